@@ -8,6 +8,10 @@
 
 **Test.** `ManifestEnvelopeTest`.
 
-**Remains.** A manifest of 0.4.0 has no signature, and must still open. Whoever has its wrapped key can forge such a manifest for the runs of later increments, until a new operator's key starts a new data key. Nothing prevents the substitution of another genuine savepoint.
+Increments first kept a data key of 0.4.0, so its wrapped key made their edited manifests pass as unsigned ones. They now [get a new one](known4-8-former-key-and-work-directory.md), under which that manifest reads no run; see `refusesIncrementWithWrappedKeyOfBaseFromEarlierRelease`.
+
+**No fix exists for the savepoints of 0.4.0 themselves.** The only bytes that depend on their key are the wrapped key, the runs and the pending erasures, and none of those covers the list of runs, the offsets or the catalog.
+So an edited manifest equals one that 0.4.0 could have written, and that must open. Signing it later would sign whatever it has by then. Likewise, a savepoint may be moved, so another genuine one at its address is valid.
+Both are assumptions in the guarantees; `failsToRefuseEditedManifestOfEarlierRelease` shows the first.
 
 **Cost.** A command for an unencrypted savepoint must omit `--encryption-key`.

@@ -10,7 +10,7 @@ A model that wrote none of them read the changes, and ran local clusters with th
 | Encrypted series of 0.4.0 with a deferred erasure, then an upgrade, a rotated key, a round on the stopped cluster and an erasure | 2 runs, each with 5 exports; 1 restore | Exact |
 | Schedules with a coordinator's file or without the job's classes; `keylane backup`; a plain series that gets a key; an erasure in both kinds | 7 commands | All succeeded |
 
-It also fixed [operator-6](../bugs/operator-6-failed-round-fills-backup-disk.md) in directories, and wrote expected failures for the [remaining limits](../bugs/backups-remaining-limits.md).
+It also fixed [operator-6](../bugs/operator-6-failed-round-fills-backup-disk.md) in directories, and wrote expected failures for the remaining limits, which the entries of their ids describe.
 
 **Changed tests.** They are as strict as before. `TemporaryStoreTest` now expects a running store's directory to exist instead of having files, and a new test covers its emptiness.
 

@@ -64,13 +64,18 @@ public final class ConvertedImport {
                 null,
                 files.listSkips());
         return new RunSavepoint(
-                new RunSource(new SavepointDirectory(workDirectory, SavepointAccess.LOCAL), runs),
+                new RunSource(new SavepointDirectory(workDirectory, SavepointAccess.LOCAL), runs, getKey(files)),
                 manifest,
                 // The catalog may have the time of the command.
                 UUID.nameUUIDFromBytes((fileIds + " " + runs).getBytes(UTF_8)).getMostSignificantBits(),
                 () -> manifest,
                 null,
                 SavepointLock.NONE);
+    }
+
+    /** Only the export has this key, so the runs are unreadable once that is deleted. */
+    private static DataKey getKey(ExportFiles files) {
+        return DataKey.parseExportKey(files.getHeader().workDirectoryKey());
     }
 
     private static ConvertedFile convertFile(
@@ -90,7 +95,7 @@ public final class ConvertedImport {
                     store.saveRuns(
                             shard,
                             (run, pageReader) ->
-                                    RunFileWriter.writeRun(workDirectory, shard, run, DataKey.NONE, pageReader)));
+                                    RunFileWriter.writeRun(workDirectory, shard, run, getKey(files), pageReader)));
         }
         PrivateFiles.forcePath(workDirectory);
         return new ConvertedFile(counts, new DownloadedShards(store.getFormatVersion(), runsByShard));

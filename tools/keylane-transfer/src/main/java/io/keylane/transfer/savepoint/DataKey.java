@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The key of a savepoint's runs, which all savepoints that share runs have in common.
  *
  * @param bytes empty without encryption
- * @param wrappedKey {@code bytes}, encrypted with an operator's key; null without encryption
+ * @param wrappedKey {@code bytes}, encrypted with an operator's key; null without encryption, and for the key of an export
  * @param requiresSignature whether {@code wrappedKey} proves that its manifest was signed, as each is since format version 5
  */
 record DataKey(byte[] bytes, @Nullable String wrappedKey, boolean requiresSignature) {
@@ -33,6 +33,17 @@ record DataKey(byte[] bytes, @Nullable String wrappedKey, boolean requiresSignat
         } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("Cannot sign with " + SIGNATURE_ALGORITHM, exception);
         }
+    }
+
+    /** Returns a hexadecimal key that reveals neither this one nor a manifest's signature, or null without encryption. */
+    @Nullable
+    String deriveExportKey(String exportId) {
+        return wrappedKey == null ? null : computeSignature(("export " + exportId).getBytes(UTF_8));
+    }
+
+    /** Reverses the encoding of {@link #deriveExportKey}. */
+    static DataKey parseExportKey(@Nullable String text) {
+        return text == null ? NONE : new DataKey(HexFormat.of().parseHex(text), null, false);
     }
 
     boolean acceptsSignature(byte[] content, @Nullable String signature) {

@@ -27,7 +27,10 @@ public final class OperatorKeys {
 
     private static final int KEY_BYTES = 32;
 
-    /** A data key is wrapped with this many zeros after it if its manifest is signed. So nobody can pass that manifest off as an earlier version. */
+    /**
+     * A data key is wrapped with this many zeros after it since format version 5, which signs each manifest and wraps each data key only once.
+     * So nobody can pass such a manifest off as an earlier version.
+     */
     private static final int SIGNATURE_MARKER_BYTES = 8;
 
     private static final int MAX_FILE_BYTES = 1024;
@@ -66,11 +69,12 @@ public final class OperatorKeys {
         if (keys.isEmpty()) {
             return DataKey.NONE;
         }
-        DataKey earlierKey = tryUnwrapKey(earlierWrappedKey);
-        byte[] bytes = earlierKey == null ? new byte[KEY_BYTES] : earlierKey.bytes();
-        if (earlierKey == null) {
-            new SecureRandom().nextBytes(bytes);
+        DataKey earlierKey = findReusableKey(earlierWrappedKey);
+        if (earlierKey != null) {
+            return earlierKey;
         }
+        byte[] bytes = new byte[KEY_BYTES];
+        new SecureRandom().nextBytes(bytes);
         try {
             Cipher cipher = Cipher.getInstance(WRAP_ALGORITHM);
             cipher.init(Cipher.WRAP_MODE, keys.get(0));
@@ -83,7 +87,13 @@ public final class OperatorKeys {
 
     /** Returns whether a new savepoint can share the runs of one with {@code wrappedKey}. */
     boolean canShareRuns(@Nullable String wrappedKey) {
-        return wrappedKey == null ? keys.isEmpty() : tryUnwrapKey(wrappedKey) != null;
+        return wrappedKey == null ? keys.isEmpty() : findReusableKey(wrappedKey) != null;
+    }
+
+    /** A former operator's key must open no new data. Release 0.4.0 may have wrapped its data keys with one, and signed no manifest. */
+    private @Nullable DataKey findReusableKey(@Nullable String wrappedKey) {
+        DataKey key = isEmpty() ? null : new OperatorKeys(keys.subList(0, 1)).tryUnwrapKey(wrappedKey);
+        return key != null && key.requiresSignature() ? key : null;
     }
 
     DataKey unwrapKey(@Nullable String wrappedKey, SavepointStorage savepoint) {

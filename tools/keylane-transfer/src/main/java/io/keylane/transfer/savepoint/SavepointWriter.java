@@ -56,11 +56,7 @@ public final class SavepointWriter {
         if (workDirectory != null) {
             storage.requireDirectory("--work-directory");
         }
-        base = baseStorage == null ? null : SavepointBase.readBase(baseStorage);
-        if (base != null) {
-            storage.checkBase(base.storage());
-            base.checkEncryption();
-        }
+        base = baseStorage == null ? null : SavepointBase.selectBase(storage, baseStorage);
         storage.prepareCreation();
     }
 

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param readTimes see {@link EventTimeState}
  * @param formerPartitionCounts see {@link PinnedCheckpoint}
  * @param pendingOutputEpochs for each output stream, its last epoch that was not known to be published, or 0
+ * @param workDirectoryKey hexadecimal; an import encrypts its converted runs with it; present if the exported savepoint is encrypted
  */
 @JsonInclude(Include.NON_NULL)
 public record ExportHeader(
@@ -67,7 +68,8 @@ public record ExportHeader(
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts,
         @Nullable String jobInstanceId,
         @Nullable List<@Nullable Long> pendingOutputEpochs,
-        @JsonInclude(Include.NON_EMPTY) @Nullable List<@Nullable SavedSkip> skippedRecords) {
+        @JsonInclude(Include.NON_EMPTY) @Nullable List<@Nullable SavedSkip> skippedRecords,
+        @Nullable String workDirectoryKey) {
     static final int FORMAT_VERSION = 5;
 
     /** Besides watermarks, these fields can have the least or the greatest time. */
@@ -174,7 +176,8 @@ public record ExportHeader(
                 pin.formerPartitionCounts(),
                 pin.jobInstanceId(),
                 pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs),
-                new ArrayList<>(SavedSkip.listSkips(pin)));
+                new ArrayList<>(SavedSkip.listSkips(pin)),
+                null);
     }
 
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
@@ -222,6 +225,9 @@ public record ExportHeader(
         toSkips();
         if (entryChecksum != null) {
             EntryChecksum.parseChecksum(entryChecksum);
+        }
+        if (workDirectoryKey != null && !workDirectoryKey.matches("[0-9a-f]{64}")) {
+            throw new IllegalArgumentException("work_directory_key must be the exported text, or absent");
         }
         if (rollingStates != null) {
             rollingStates.forEach(ExportedRollingStates::checkEntry);

@@ -1,5 +1,7 @@
 package io.keylane.transfer.state;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteWriter;
@@ -82,7 +84,7 @@ public final class KeyGroupExport {
     }
 
     /** Requires the summary of each key group, in order. */
-    public String formatHeader(List<Summary> summaries) throws IOException {
+    public String formatHeader(List<Summary> summaries, @Nullable String workDirectoryKey) throws IOException {
         var stored = new StoredFragmentWatermarks();
         for (int shard = 0; shard < summaries.size(); shard++) {
             StateQuery.addWatermarks(stored, shard, summaries.get(shard).watermarkPage);
@@ -92,9 +94,12 @@ public final class KeyGroupExport {
         long entryCount = summaries.stream().mapToLong(Summary::entryCount).sum();
         var checksum = new EntryChecksum.Accumulator(formats);
         summaries.forEach(summary -> checksum.addEntries(summary.hashSum, summary.lastHash));
-        return ValueJson.MAPPER.writeValueAsString(ExportHeader.describeCheckpoint(
-                        checkpoint, eventTime, formats, entryCount, checksum.getChecksum(), List.of()))
-                + "\n";
+        ObjectNode header = ValueJson.MAPPER.valueToTree(ExportHeader.describeCheckpoint(
+                checkpoint, eventTime, formats, entryCount, checksum.getChecksum(), List.of()));
+        if (workDirectoryKey != null) {
+            header.put("work_directory_key", workDirectoryKey);
+        }
+        return ValueJson.MAPPER.writeValueAsString(header) + "\n";
     }
 
     private boolean isErased(byte[] storageKey) {

@@ -65,28 +65,74 @@ class ManifestEnvelopeTest {
                 .hasMessageEndingWith("its signature does not match");
     }
 
-    @KnownIssue("listed-17: manifests of release 0.4.0 have no signature, and an increment keeps their data key.")
     @Test
-    void failsToRefuseEditedManifestWithWrappedKeyOfEarlierRelease() throws IOException, GeneralSecurityException {
+    void refusesIncrementWithWrappedKeyOfBaseFromEarlierRelease() throws IOException, GeneralSecurityException {
+        String earlierWrappedKey = convertToEarlierRelease();
+        SavepointDirectory base = storage;
+        assertThat(TestSavepoints.restoreKeys(base)).containsExactly("key");
+        storage = new SavepointDirectory(directory.resolve("increment"), access);
+        TestSavepoints.createSavepoint(storage, base, RUN, TestSavepoints.createRun("later"));
+
+        editEnvelope(envelope -> {
+            envelope.withObject("/savepoint/runs").put("wrapped_key", earlierWrappedKey);
+            envelope.withArray("/savepoint/runs/shards/0").remove(0);
+            envelope.put("format_version", 4).remove(List.of("signature", "commit_id"));
+        });
+
+        assertThatThrownBy(() -> TestSavepoints.restoreKeys(storage)).hasMessageContaining("is damaged");
+    }
+
+    @KnownIssue("An assumption: nothing in a savepoint of release 0.4.0 depends on both its key and its manifest.")
+    @Test
+    void failsToRefuseEditedManifestOfEarlierRelease() throws IOException, GeneralSecurityException {
+        convertToEarlierRelease();
+
+        editEnvelope(envelope -> envelope.withArray("/savepoint/runs/shards/0").remove(0));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(catchThrowable(() -> TestSavepoints.restoreKeys(storage)))
+                        .isNotNull());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void opensNoRunWithFormerKeyAfterRotation(boolean isInterrupted) throws IOException {
+        SavepointDirectory base = isInterrupted ? null : storage;
+        Path rotatedPath = directory.resolve("rotated");
+        var rotated = new SavepointDirectory(rotatedPath, TestSavepoints.createEncryptedAccess(directory, 2, 1));
+        DataKey leakedKey = storage.unwrapKey(SavepointManifest.readManifest(storage).findWrappedKey());
+        if (isInterrupted) {
+            CreationFence.storeKey(Files.createDirectory(rotatedPath), leakedKey);
+        }
+        TestSavepoints.createSavepoint(rotated, base, RUN);
+        SavepointAccess newAccess = TestSavepoints.createEncryptedAccess(directory, 2);
+        var later = new SavepointDirectory(directory.resolve("later"), newAccess);
+        TestRun laterRun = TestSavepoints.createRun("later");
+
+        TestSavepoints.createSavepoint(later, new SavepointDirectory(rotatedPath, newAccess), RUN, laterRun);
+
+        long runId = laterRun.summary().runId();
+        assertThat(RunFile.isIntact(RunFile.getPath(later.getPath(), 0, runId), runId, leakedKey)).isFalse();
+        assertThat(TestSavepoints.restoreKeys(later)).containsExactly("key", "later");
+        assertThat(Files.isSameFile(
+                        RunFile.getPath(later.getPath(), 0, RUN.summary().runId()),
+                        RunFile.getPath(rotatedPath, 0, RUN.summary().runId())))
+                .isTrue();
+    }
+
+    /** Returns the wrapped key, which lacks the marker of a signature. */
+    private String convertToEarlierRelease() throws IOException, GeneralSecurityException {
         DataKey dataKey =
                 storage.unwrapKey(SavepointManifest.readManifest(storage).findWrappedKey());
         byte[] operatorKey = Base64.getDecoder().decode(Files.readString(directory.resolve("key-1")));
         Cipher cipher = Cipher.getInstance("AESWrap");
         cipher.init(Cipher.WRAP_MODE, new SecretKeySpec(operatorKey, "AES"));
-        String earlierWrappedKey =
-                Base64.getEncoder().encodeToString(cipher.wrap(new SecretKeySpec(dataKey.bytes(), "AES")));
-
+        String wrappedKey = Base64.getEncoder().encodeToString(cipher.wrap(new SecretKeySpec(dataKey.bytes(), "AES")));
         editEnvelope(envelope -> {
-            envelope.withObject("/savepoint/runs")
-                    .put("wrapped_key", earlierWrappedKey)
-                    .putArray("shards")
-                    .addArray();
+            envelope.withObject("/savepoint/runs").put("wrapped_key", wrappedKey);
             envelope.put("format_version", 4).remove(List.of("signature", "commit_id"));
         });
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(catchThrowable(() -> SavepointManifest.readManifest(storage)))
-                        .isNotNull());
+        return wrappedKey;
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.transfer.state.ImportOptions;
+import io.keylane.transfer.load.ExportFiles;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +57,28 @@ class SavepointExporterTest {
                 .hasMessageContaining("same formats");
         assertThat(new SavepointExporter(storage, original, output).exportKeyGroups("1-1"))
                 .isEqualTo(new SavepointExporter.Progress(2, 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void encryptsWorkDirectoryOfImportIfSavepointIsEncrypted(boolean isEncrypted, @TempDir Path directory) throws IOException {
+        var storage = new SavepointDirectory(
+                directory.resolve("savepoint"),
+                isEncrypted ? TestSavepoints.createEncryptedAccess(directory, 1) : SavepointAccess.LOCAL);
+        TestSavepoints.createSavepoint(storage, null, TestSavepoints.createRun("key"));
+        Path export = directory.resolve("export");
+        Path workDirectory = directory.resolve("work");
+        new SavepointExporter(storage, TestSavepoints.GRAPH, export).exportKeyGroups(null);
+
+        try (var files = new ExportFiles(List.of(export), TestSavepoints.GRAPH, ImportOptions.DEFAULT);
+                var converted = (Savepoint) ConvertedImport.convertFiles(files, workDirectory)) {
+            converted.verifyBlocks();
+        }
+
+        List<Path> runFiles = RunFile.listFiles(workDirectory, file -> true);
+        assertThat(runFiles).hasSize(1);
+        assertThat(RunFile.isIntact(runFiles.get(0), RunFile.parseRunId(runFiles.get(0)), DataKey.NONE))
+                .isEqualTo(!isEncrypted);
     }
 
     @SuppressWarnings("unchecked") // No test calls the source.

@@ -181,7 +181,7 @@ public final class TestSavepoints {
             long epoch,
             List<TestRun> runs)
             throws IOException {
-        SavepointBase baseRuns = base == null ? null : SavepointBase.readBase(base);
+        SavepointBase baseRuns = base == null ? null : SavepointBase.selectBase(storage, base);
         storage.prepareCreation();
         try (SavepointUpdate.Creation creation = storage.beginCreation(baseRuns)) {
             SavepointManifest manifest = saveRuns(storage, creation, instanceId, epoch, runs);
@@ -264,12 +264,15 @@ public final class TestSavepoints {
         return new String(storageKey, ISO_8859_1).replaceAll("[^a-z]", "");
     }
 
-    /** Returns an access with the operator's key number {@code keyNumber}, whose file it writes to {@code directory}. */
-    static SavepointAccess createEncryptedAccess(Path directory, int keyNumber) throws IOException {
-        byte[] key = new byte[32];
-        new Random(keyNumber).nextBytes(key);
-        Path file = Files.writeString(
-                directory.resolve("key-" + keyNumber), Base64.getEncoder().encodeToString(key));
-        return new SavepointAccess(ObjectStoreAccess.NONE, OperatorKeys.readFiles(List.of(file)));
+    /** Returns an access with the operator's keys that have {@code keyNumbers}, whose files it writes to {@code directory}. */
+    static SavepointAccess createEncryptedAccess(Path directory, int... keyNumbers) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (int keyNumber : keyNumbers) {
+            byte[] key = new byte[32];
+            new Random(keyNumber).nextBytes(key);
+            files.add(Files.writeString(
+                    directory.resolve("key-" + keyNumber), Base64.getEncoder().encodeToString(key)));
+        }
+        return new SavepointAccess(ObjectStoreAccess.NONE, OperatorKeys.readFiles(files));
     }
 }
