@@ -11,7 +11,7 @@
 | Requiring that entry at the file's end | It refuses a program that adds a map entry after each line. |
 | Hashing its value too | A value's bytes change with each compatible change of its format. |
 
-**Limit.** An appended line for that very entry, such as a corrected value or another timer with its tag, still passes for it.
+An appended line for that very entry still passed for it, until [a sample](listed-13-export-checksum.md) replaced the single hash.
 
 **Test.** `EntryCountTest.refusesTruncationBeforeLinesOfOtherStateWithSameKeys`.
 

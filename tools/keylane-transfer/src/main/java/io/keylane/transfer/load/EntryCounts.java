@@ -7,10 +7,11 @@ import io.keylane.transfer.state.EntryChecksum;
  *
  * @param skippedCount the lines of removed states, which {@code entryCount} omits
  * @param hashSum see {@link EntryChecksum}
+ * @param sampleMask a bit for each element of {@link EntryChecksum#sample} that the lines have
  * @param hasAllEntries whether the lines are those of one file and include the whole export; see {@link ExpectedEntries}
  */
-public record EntryCounts(long entryCount, long skippedCount, long hashSum, boolean hasAllEntries) {
-    static final EntryCounts EMPTY = new EntryCounts(0, 0, 0, false);
+public record EntryCounts(long entryCount, long skippedCount, long hashSum, long sampleMask, boolean hasAllEntries) {
+    static final EntryCounts EMPTY = new EntryCounts(0, 0, 0, 0, false);
 
     static EntryCounts parseCounts(String text) {
         String[] fields = text.split(",", -1);
@@ -18,11 +19,12 @@ public record EntryCounts(long entryCount, long skippedCount, long hashSum, bool
                 Long.parseLong(fields[0]),
                 Long.parseLong(fields[1]),
                 Long.parseLong(fields[2]),
-                Boolean.parseBoolean(fields[3]));
+                Long.parseLong(fields[3]),
+                Boolean.parseBoolean(fields[4]));
     }
 
     String formatCounts() {
-        return entryCount + "," + skippedCount + "," + hashSum + "," + hasAllEntries;
+        return entryCount + "," + skippedCount + "," + hashSum + "," + sampleMask + "," + hasAllEntries;
     }
 
     long getLineCount() {
@@ -31,6 +33,6 @@ public record EntryCounts(long entryCount, long skippedCount, long hashSum, bool
 
     EntryCounts addCounts(EntryCounts other) {
         return new EntryCounts(
-                entryCount + other.entryCount, skippedCount + other.skippedCount, hashSum + other.hashSum, false);
+                entryCount + other.entryCount, skippedCount + other.skippedCount, hashSum + other.hashSum, 0, false);
     }
 }

@@ -1,5 +1,6 @@
 package io.keylane.transfer.load;
 
+import java.util.Arrays;
 import io.keylane.node.StartupException;
 import io.keylane.transfer.state.EntryChecksum;
 import java.nio.file.Path;
@@ -15,16 +16,22 @@ record ExpectedEntries(long count, @Nullable EntryChecksum checksum) {
         long lineCount = counts.getLineCount();
         long skippedCount = counts.skippedCount();
         long hashSum = counts.hashSum();
+        long sampleMask = counts.sampleMask();
+        int[] sample = checksum == null
+                ? new int[0]
+                : checksum.sample().stream().mapToInt(Integer::intValue).sorted().toArray();
         boolean hasAllEntries = counts.hasAllEntries();
         for (long hash : hashes) {
             lineCount++;
             skippedCount += hash == EntryChecksum.NO_HASH ? 1 : 0;
             hashSum += hash;
-            // Lines that were inserted before the last exported one change the sum, but they do not hide a truncation.
+            int sampleIndex = Arrays.binarySearch(sample, Long.hashCode(hash));
+            sampleMask |= sampleIndex < 0 ? 0 : 1L << sampleIndex;
+            // Lines that were inserted before the last exported one change the sum, and move that line down.
             hasAllEntries |= isExact(lineCount, hashSum)
-                    || (lineCount > count && checksum != null && hash == checksum.lastHash());
+                    || (lineCount > count && sampleIndex >= 0 && Long.bitCount(sampleMask) == sample.length);
         }
-        return new EntryCounts(lineCount - skippedCount, skippedCount, hashSum, hasAllEntries);
+        return new EntryCounts(lineCount - skippedCount, skippedCount, hashSum, sampleMask, hasAllEntries);
     }
 
     void checkCounts(EntryCounts total, EntryCounts headerFile, Path headerPath) {

@@ -1,5 +1,9 @@
 package io.keylane.transfer.state;
 
+import java.util.stream.IntStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.serialization.ByteWriter;
@@ -18,10 +22,13 @@ import java.util.stream.Stream;
  * times and the JSON's layout.
  *
  * @param hashSum over all entries; only its low 32 bits are compared, so that users can edit names
- * @param lastHash that of the last line with a hash
+ * @param sample see {@link EntrySampler}
  * @param keyFormatHashes one for the keys of each operator and each map
  */
-public record EntryChecksum(long hashSum, long lastHash, List<Long> keyFormatHashes) {
+public record EntryChecksum(long hashSum, List<Integer> sample, List<Long> keyFormatHashes) {
+    private static final Pattern TEXT = Pattern.compile(
+            "([0-9a-f]{1,16})-((?:[0-9a-f]{8}){0,%d})((?:-[0-9a-f]{1,16})*+)".formatted(EntrySampler.MAX_SIZE));
+
     /** Stands for an entry of a removed state, which an import does not parse. */
     public static final long NO_HASH = 0;
 
@@ -29,7 +36,7 @@ public record EntryChecksum(long hashSum, long lastHash, List<Long> keyFormatHas
     static final class Accumulator {
         private final List<StateFormat> formats;
         private long hashSum;
-        private long lastHash;
+        private final EntrySampler sampler = new EntrySampler();
 
         Accumulator(List<StateFormat> formats) {
             this.formats = formats;
@@ -40,18 +47,19 @@ public record EntryChecksum(long hashSum, long lastHash, List<Long> keyFormatHas
             StateFormat format = formats.get(entry.key().stateId());
             if (format.isDeclared()) {
                 long hash = hashEntry(format.schema(), entry.key());
-                addEntries(hash, hash);
+                hashSum += hash;
+                sampler.addHash(Long.hashCode(hash));
             }
             return format.isDeclared();
         }
 
-        void addEntries(long addedSum, long addedLastHash) {
+        void addEntries(long addedSum, List<Integer> addedSample) {
             hashSum += addedSum;
-            lastHash = addedLastHash == NO_HASH ? lastHash : addedLastHash;
+            addedSample.forEach(sampler::addHash);
         }
 
         EntryChecksum getChecksum() {
-            return new EntryChecksum(hashSum, lastHash, hashKeyFormats(formats));
+            return new EntryChecksum(hashSum, sampler.listSample(), hashKeyFormats(formats));
         }
     }
 
@@ -71,21 +79,28 @@ public record EntryChecksum(long hashSum, long lastHash, List<Long> keyFormatHas
 
     /** @throws IllegalArgumentException if {@code text} is not a result of {@link #formatChecksum} */
     static EntryChecksum parseChecksum(String text) {
-        List<String> numbers = Arrays.asList(text.split("-", -1));
-        if (numbers.size() < 2 || !numbers.stream().allMatch(number -> number.matches("[0-9a-f]{1,16}"))) {
+        Matcher fields = TEXT.matcher(text);
+        if (!fields.matches()) {
             throw new IllegalArgumentException("entry_checksum must be the exported text, or absent");
         }
-        List<Long> hashes = numbers.stream()
-                .map(number -> Long.parseUnsignedLong(number, 16))
-                .toList();
-        return new EntryChecksum(hashes.get(0), hashes.get(1), hashes.subList(2, hashes.size()));
+        String sample = fields.group(2);
+        return new EntryChecksum(
+                Long.parseUnsignedLong(fields.group(1), 16),
+                IntStream.range(0, sample.length() / 8)
+                        .mapToObj(index -> HexFormat.fromHexDigits(sample, 8 * index, 8 * index + 8))
+                        .distinct()
+                        .toList(),
+                Arrays.stream(fields.group(3).split("-", -1))
+                        .skip(1)
+                        .map(number -> Long.parseUnsignedLong(number, 16))
+                        .toList());
     }
 
     /** It is a string, which a tool that holds numbers as doubles does not round. */
     String formatChecksum() {
-        return Stream.concat(Stream.of(hashSum, lastHash), keyFormatHashes.stream())
-                .map(Long::toHexString)
-                .collect(Collectors.joining("-"));
+        return Long.toHexString(hashSum) + "-"
+                + sample.stream().map(HexFormat.of()::toHexDigits).collect(Collectors.joining())
+                + keyFormatHashes.stream().map(hash -> "-" + Long.toHexString(hash)).collect(Collectors.joining());
     }
 
     /** Returns false if {@code formats} have replaced an exported key format, so that equal entries have other bytes. */

@@ -20,11 +20,11 @@ import java.util.UUID;
 /** Writes the key groups of a checkpoint one by one, and derives the export's header from their summaries. Thread-safe. */
 public final class KeyGroupExport {
     /**
-     * {@code hashSum} and {@code lastHash} are as in {@link EntryChecksum}.
+     * {@code hashSum} and {@code sample} are as in {@link EntryChecksum}.
      *
      * @param watermarkPage the shard's entry with the watermarks of its fragments, if it has one
      */
-    public record Summary(long entryCount, long hashSum, long lastHash, byte[] watermarkPage) {}
+    public record Summary(long entryCount, long hashSum, List<Integer> sample, byte[] watermarkPage) {}
 
     /** Passes the stored pages of a range to {@code visitor}, in order. */
     public interface RangeReader {
@@ -80,7 +80,7 @@ public final class KeyGroupExport {
         reader.scanPages(
                 StateQuery.createWatermarkRange(shard), (pageShard, page, isLast) -> watermarkPage.writeBytes(page));
         EntryChecksum checksum = accumulator.getChecksum();
-        return new Summary(entryCount[0], checksum.hashSum(), checksum.lastHash(), watermarkPage.toByteArray());
+        return new Summary(entryCount[0], checksum.hashSum(), checksum.sample(), watermarkPage.toByteArray());
     }
 
     /** Requires the summary of each key group, in order. */
@@ -93,7 +93,7 @@ public final class KeyGroupExport {
                 stored.raiseWatermarks(checkpoint.eventTime(), checkpoint.catalog(), checkpoint.keyGroupWatermarks());
         long entryCount = summaries.stream().mapToLong(Summary::entryCount).sum();
         var checksum = new EntryChecksum.Accumulator(formats);
-        summaries.forEach(summary -> checksum.addEntries(summary.hashSum, summary.lastHash));
+        summaries.forEach(summary -> checksum.addEntries(summary.hashSum, summary.sample));
         ObjectNode header = ValueJson.MAPPER.valueToTree(ExportHeader.describeCheckpoint(
                 checkpoint, eventTime, formats, entryCount, checksum.getChecksum(), List.of()));
         if (workDirectoryKey != null) {

@@ -1,5 +1,9 @@
 package io.keylane.transfer.state;
 
+import java.nio.ByteBuffer;
+import java.util.stream.Collectors;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.api.JobGraph;
@@ -43,10 +47,13 @@ final class StateQuery {
     void writeAllEntries(Function<PinnedCheckpoint, List<Long>> pendingOutputFinder) throws IOException {
         List<ShardRange> ranges = ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length);
         var checksum = new EntryChecksum.Accumulator(formats);
-        var lastKey = new AtomicReference<StorageKeys.@Nullable DecodedKey>();
+        Deque<StorageKeys.DecodedKey> lastKeys = new ArrayDeque<>();
         long entryCount = scanner.countEntries(ranges, entry -> {
             if (checksum.addEntry(entry)) {
-                lastKey.set(entry.key());
+                lastKeys.addLast(entry.key());
+                if (lastKeys.size() > EntrySampler.LAST_COUNT) {
+                    lastKeys.removeFirst();
+                }
             }
         });
         generator.setRootValueSeparator(null);
@@ -58,10 +65,11 @@ final class StateQuery {
                 checksum.getChecksum(),
                 pendingOutputFinder.apply(checkpoint)));
         generator.writeRaw('\n');
-        // The shards interleave differently in each scan, but the header names the last entry.
+        // The shards interleave differently in each scan, but the header names the last entries.
+        Set<EntryId> lastIds = lastKeys.stream().map(EntryId::new).collect(Collectors.toSet());
         List<StateEntry> lastEntries = new ArrayList<>();
         long writtenCount = scanner.scanRanges(ranges, entry -> {
-            if (isSameKey(entry.key(), lastKey.get())) {
+            if (lastIds.contains(new EntryId(entry.key()))) {
                 lastEntries.add(entry);
             } else {
                 writeLine(entry);
@@ -142,12 +150,10 @@ final class StateQuery {
         return stored.raiseWatermarks(checkpoint.eventTime(), checkpoint.catalog(), checkpoint.keyGroupWatermarks());
     }
 
-    private static boolean isSameKey(StorageKeys.DecodedKey key, StorageKeys.@Nullable DecodedKey other) {
-        return other != null
-                && key.stateId() == other.stateId()
-                && key.timeMillis() == other.timeMillis()
-                && Arrays.equals(key.key(), other.key())
-                && Arrays.equals(key.suffix(), other.suffix());
+    private record EntryId(int stateId, long timeMillis, ByteBuffer key, ByteBuffer suffix) {
+        EntryId(StorageKeys.DecodedKey key) {
+            this(key.stateId(), key.timeMillis(), ByteBuffer.wrap(key.key()), ByteBuffer.wrap(key.suffix()));
+        }
     }
 
     private void writeLine(StateEntry entry) throws IOException {

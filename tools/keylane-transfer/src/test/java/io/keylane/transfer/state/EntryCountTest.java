@@ -131,6 +131,20 @@ class EntryCountTest {
         assertThat(importLines(lines)).isEqualTo(2 + appendedCount + " entries");
     }
 
+    @ParameterizedTest(name = "lostCount={0} correctedCount={1}")
+    @CsvSource({"2,1", "20,1", "20,19", "32,31", "150,40"})
+    void refusesTruncationBeforeCorrectedLinesOfLastEntries(int lostCount, int correctedCount) throws IOException {
+        List<String> lines = exportEntries(() -> 200, "text");
+        List<String> addedLines = concatenateLines(
+                IntStream.range(1000, 1200).mapToObj(EntryCountTest::createLine).toList(),
+                lines.subList(lines.size() - correctedCount, lines.size()));
+
+        assertThatThrownBy(() -> importLines(concatenateLines(lines.subList(0, lines.size() - lostCount), addedLines)))
+                .hasMessageContaining("entry_checksum");
+        assertThat(importLines(concatenateLines(concatenateLines(lines.subList(0, 2), addedLines), lines.subList(2, 201))))
+                .isEqualTo(400 + correctedCount + " entries");
+    }
+
     @ParameterizedTest(name = "operator={0} state={1}")
     @CsvSource({"op,note", "other,text"})
     void refusesTruncationBeforeLinesOfOtherStateWithSameKeys(String operator, String state) throws IOException {
