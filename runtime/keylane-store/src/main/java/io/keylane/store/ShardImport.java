@@ -15,6 +15,9 @@ public interface ShardImport {
     /** Returns whether no run is missing, or the import was discarded. */
     boolean isComplete();
 
+    /** Returns the stored part of the runs that the import copies, from 0 to 1. */
+    double getCopiedFraction();
+
     /**
      * Returns a query for each missing run. After a restart, the first calls instead verify a bounded
      * number of the parts on the disk, and return no query. Neither do those during the rewrite of a restore.

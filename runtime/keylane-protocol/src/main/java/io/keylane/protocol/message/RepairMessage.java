@@ -219,8 +219,12 @@ public sealed interface RepairMessage extends Message {
      *
      * @param copiedBytes what the node's process has copied so far, from any source
      */
-    record RestoreStatus(int jobId, long requestId, JobProgress progress, int[] shards, long copiedBytes)
+    record RestoreStatus(
+            int jobId, long requestId, JobProgress progress, int[] shards, long copiedBytes, List<CopyProgress> copies)
             implements RepairMessage {}
+
+    /** A shard that the node is copying, from any source. */
+    record CopyProgress(int shard, int copiedPermille) {}
 
     /** The object that has the run of {@code query}. */
     record RunObject(RunQuery query, String key, long byteCount) {}

@@ -123,8 +123,14 @@ public final class JobRepair {
                 .mapToInt(ShardReplica::getIndex)
                 .toArray();
         context.sendMessage(
-                tool, new RestoreStatus(job.getJobId(), offer.requestId(), JobProgress.NONE, restoredShards, (long)
-                        context.getMetrics().repairedBytes.count()));
+                tool,
+                new RestoreStatus(
+                        job.getJobId(),
+                        offer.requestId(),
+                        JobProgress.NONE,
+                        restoredShards,
+                        (long) context.getMetrics().repairedBytes.count(),
+                        snapshotClient.listCopyProgress()));
     }
 
     /** Ignores a message of another job. */

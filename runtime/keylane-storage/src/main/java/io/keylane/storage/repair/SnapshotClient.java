@@ -1,5 +1,6 @@
 package io.keylane.storage.repair;
 
+import io.keylane.protocol.message.RepairMessage.CopyProgress;
 import io.keylane.protocol.message.RepairMessage.SnapshotQuery;
 import io.keylane.protocol.message.RepairMessage.SnapshotRequest;
 import io.keylane.protocol.message.RepairMessage.SnapshotResponse;
@@ -196,6 +197,12 @@ final class SnapshotClient {
                 advanceCopies();
             });
         }
+    }
+
+    List<CopyProgress> listCopyProgress() {
+        return copiesByPeer.values().stream()
+                .flatMap(copy -> copy.getProgress().stream())
+                .toList();
     }
 
     void handleRuns(String peer, RunResponse response) {

@@ -1,6 +1,7 @@
 package io.keylane.storage.repair;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RepairMessage.CopyProgress;
 import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
 import io.keylane.protocol.message.RepairMessage.SnapshotSummary;
 import io.keylane.protocol.message.RunMessage.RunPage;
@@ -74,6 +75,7 @@ final class SnapshotCopy {
     private Status status = Status.WRITING;
     private boolean hasStoredLastPage;
     private List<RunQuery> queries = List.of();
+    private List<CopyProgress> progress = List.of();
 
     /** {@code statusListener} runs whenever the store has done its work. */
     SnapshotCopy(StorageContext context, JobReplica job, String peer, long snapshotRequestId, Runnable statusListener) {
@@ -191,6 +193,10 @@ final class SnapshotCopy {
         return queries;
     }
 
+    List<CopyProgress> getProgress() {
+        return progress;
+    }
+
     List<ShardReplica> listShards() {
         return targets.stream().map(Target::shard).toList();
     }
@@ -228,6 +234,7 @@ final class SnapshotCopy {
         context.computeResult(context.getCopyLoop(), () -> importPages(answeredQueries, pages), step -> {
             status = step.status;
             queries = step.queries;
+            progress = step.progress;
             if (!pages.isEmpty()
                     && pages.stream().noneMatch(page -> page.parts().isEmpty())) {
                 hasStoredLastPage = status != Status.FAILED;
@@ -239,23 +246,27 @@ final class SnapshotCopy {
         });
     }
 
-    private record Step(Status status, List<RunQuery> queries) {}
+    private record Step(Status status, List<RunQuery> queries, List<CopyProgress> progress) {}
 
     /** Runs on the copy loop. */
     private Step importPages(List<RunQuery> answeredQueries, List<RunPage> pages) {
         for (int index = 0; index < pages.size(); index++) {
             if (!tryImportPage(answeredQueries.get(index), pages.get(index))) {
-                return new Step(Status.FAILED, List.of());
+                return new Step(Status.FAILED, List.of(), List.of());
             }
         }
         List<RunQuery> nextQueries = importsByShard.values().stream()
                 .flatMap(shardImport -> shardImport.createQueries().stream())
                 .limit(MAX_QUERY_COUNT)
                 .toList();
+        List<CopyProgress> nextProgress = importsByShard.values().stream()
+                .map(shardImport -> new CopyProgress(
+                        ShardReplica.getIndex(shardImport.getShard()), (int) (1000 * shardImport.getCopiedFraction())))
+                .toList();
         if (importsByShard.values().stream().allMatch(ShardImport::isComplete)) {
-            return new Step(Status.VERIFYING, List.of());
+            return new Step(Status.VERIFYING, List.of(), nextProgress);
         }
-        return new Step(nextQueries.isEmpty() ? Status.WRITING : Status.WAITING, nextQueries);
+        return new Step(nextQueries.isEmpty() ? Status.WRITING : Status.WAITING, nextQueries, nextProgress);
     }
 
     private boolean tryImportPage(RunQuery query, RunPage page) {

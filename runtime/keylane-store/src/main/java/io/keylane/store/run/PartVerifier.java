@@ -36,8 +36,12 @@ public final class PartVerifier {
         return nextPartIndex;
     }
 
+    int getPartCount() {
+        return 1 + directory.tables().length + largeSectionNumbers.length;
+    }
+
     public boolean isComplete() {
-        return nextPartIndex > directory.tables().length + largeSectionNumbers.length;
+        return nextPartIndex >= getPartCount();
     }
 
     /** Requires an incomplete run. Returns the index if {@code part} is a table, and no bytes otherwise. */

@@ -55,6 +55,10 @@ public final class RunCopy {
         return verifier.getNextPartIndex();
     }
 
+    public int getPartCount() {
+        return verifier.getPartCount();
+    }
+
     public boolean isComplete() {
         return verifier.isComplete();
     }

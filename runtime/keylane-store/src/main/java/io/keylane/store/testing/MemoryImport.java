@@ -106,6 +106,11 @@ final class MemoryImport implements ShardImport {
     }
 
     @Override
+    public double getCopiedFraction() {
+        return isComplete() ? 1 : (double) entries.getSize() / (double) run.byteCount();
+    }
+
+    @Override
     public List<RunQuery> createQueries() {
         return isComplete() ? List.of() : List.of(RunQuery.createForParts(shard, run.runId(), partCount));
     }

@@ -108,6 +108,22 @@ class ShardImportTest {
     }
 
     @Test
+    void reportsCopiedFractionWithinRun() {
+        addRun(LARGE_KEY_COUNT, source);
+        addRun(LARGE_KEY_COUNT, source);
+        long wholeBytes = copyShard(source.store(), 0, source.store(), 1);
+
+        try (ShardSnapshot snapshot = source.store().openSnapshot(0)) {
+            var shardImport = openImport(target.store(), 0, snapshot);
+            assertThat(shardImport.getCopiedFraction()).isZero();
+            double fraction = (double) copyParts(snapshot, shardImport, wholeBytes * 3 / 4) / (double) wholeBytes;
+            assertThat(shardImport.getCopiedFraction())
+                    .isBetween(fraction - 0.1, fraction + 0.1)
+                    .isLessThan(1);
+        }
+    }
+
+    @Test
     void copiesPartialRunAgainIfItIsDamaged() {
         addRun(LARGE_KEY_COUNT, source);
         copyHalfAndRestart();

@@ -1,9 +1,9 @@
 package io.keylane.transfer.load;
 
-import java.util.Arrays;
 import io.keylane.node.StartupException;
 import io.keylane.transfer.state.EntryChecksum;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,10 @@ record ExpectedEntries(long count, @Nullable EntryChecksum checksum) {
         long sampleMask = counts.sampleMask();
         int[] sample = checksum == null
                 ? new int[0]
-                : checksum.sample().stream().mapToInt(Integer::intValue).sorted().toArray();
+                : checksum.sample().stream()
+                        .mapToInt(Integer::intValue)
+                        .sorted()
+                        .toArray();
         boolean hasAllEntries = counts.hasAllEntries();
         for (long hash : hashes) {
             lineCount++;

@@ -5,6 +5,7 @@ import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.RepairMessage.CopyProgress;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
 import io.keylane.transfer.session.Futures;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,8 @@ final class RestoreScheduler implements RestoreServer.Listener {
     /** Covers the rewrite of a large shard, or its paced copy to another replica. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofHours(1);
 
-    private record NodeStatus(long arrivalNanos, BitSet shards, OptionalLong copiedBytes) {}
+    private record NodeStatus(
+            long arrivalNanos, BitSet shards, OptionalLong copiedBytes, Map<Integer, Integer> permillesByShard) {}
 
     /** Returns no placement if the restore has ended. */
     interface PlacementSource {
@@ -157,8 +161,6 @@ final class RestoreScheduler implements RestoreServer.Listener {
     boolean checkCompletion(Placement placement) {
         int reachableCount = 0;
         int restoredCount = 0;
-        long reachableBytes = 0;
-        long restoredBytes = 0;
         boolean hasQuorum = true;
         boolean isQuorumRestored = true;
         for (int shard = 0; shard < placement.getShardCount(); shard++) {
@@ -170,8 +172,6 @@ final class RestoreScheduler implements RestoreServer.Listener {
                 requireReader(placement, replicas);
             }
             restoredCount += restoredReplicaCount;
-            reachableBytes += replicas.length * shardBytes[shard];
-            restoredBytes += restoredReplicaCount * shardBytes[shard];
             isQuorumRestored &= restoredReplicaCount >= Placement.WRITE_QUORUM;
         }
         long nowNanos = clock.getAsLong();
@@ -188,11 +188,28 @@ final class RestoreScheduler implements RestoreServer.Listener {
             throw new ClusterUnavailableException(
                     "The storage nodes restored no shard within %d s".formatted(PROGRESS_TIMEOUT.toSeconds()));
         } else if (hasQuorum) {
-            progress.recordProgress((double) restoredBytes / (double) Math.max(1, reachableBytes), byteCount);
+            computeRestoredFraction(placement).ifPresent(fraction -> progress.recordProgress(fraction, byteCount));
         } else {
             progress.recordWait("a quorum of the storage nodes");
         }
         return isQuorumRestored && (isStalled || restoredCount == reachableCount);
+    }
+
+    /** Omits the nodes that have not answered yet, because what an earlier command has restored there would count for this one's rate. */
+    OptionalDouble computeRestoredFraction(Placement placement) {
+        double totalBytes = 0;
+        double restoredBytes = 0;
+        for (int shard = 0; shard < placement.getShardCount(); shard++) {
+            for (int node : listReachableReplicas(placement, shard)) {
+                NodeStatus status = getStatus(placement, node);
+                if (status.copiedBytes.isPresent()) {
+                    totalBytes += (double) shardBytes[shard];
+                    restoredBytes += (double) shardBytes[shard]
+                            * (status.shards.get(shard) ? 1 : status.permillesByShard.getOrDefault(shard, 0) / 1000.0);
+                }
+            }
+        }
+        return totalBytes == 0 ? OptionalDouble.empty() : OptionalDouble.of(restoredBytes / totalBytes);
     }
 
     private void requireReader(Placement placement, int[] replicas) {
@@ -226,7 +243,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
     private NodeStatus getStatus(Placement placement, int nodeIndex) {
         return statusesByNode.computeIfAbsent(
                 placement.nodes().get(nodeIndex).name(),
-                name -> new NodeStatus(startNanos, new BitSet(), OptionalLong.empty()));
+                name -> new NodeStatus(startNanos, new BitSet(), OptionalLong.empty(), Map.of()));
     }
 
     @Override
@@ -234,7 +251,14 @@ final class RestoreScheduler implements RestoreServer.Listener {
         BitSet shards = new BitSet();
         Arrays.stream(status.shards()).forEach(shards::set);
         NodeStatus previous = statusesByNode.put(
-                nodeName, new NodeStatus(clock.getAsLong(), shards, OptionalLong.of(status.copiedBytes())));
+                nodeName,
+                new NodeStatus(
+                        clock.getAsLong(),
+                        shards,
+                        OptionalLong.of(status.copiedBytes()),
+                        status.copies().stream()
+                                .collect(Collectors.toMap(
+                                        CopyProgress::shard, CopyProgress::copiedPermille, Math::max))));
         if (previous != null) {
             // A node's count starts again with its process.
             unreportedBytes.addAndGet(

@@ -1,9 +1,9 @@
 package io.keylane.transfer.savepoint;
 
-import org.jspecify.annotations.Nullable;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An earlier savepoint, whose runs a new one shares. */
 record SavepointBase(SavepointStorage storage, SavepointRuns runs) {
@@ -15,7 +15,8 @@ record SavepointBase(SavepointStorage storage, SavepointRuns runs) {
     }
 
     /** Returns the base of a savepoint in {@code storage}, or null if that needs another data key, and so a copy of all runs. */
-    static @Nullable SavepointBase selectBase(SavepointStorage storage, SavepointStorage baseStorage) throws IOException {
+    static @Nullable SavepointBase selectBase(SavepointStorage storage, SavepointStorage baseStorage)
+            throws IOException {
         SavepointBase base = readBase(baseStorage);
         storage.checkBase(baseStorage);
         String wrappedKey = baseStorage.unwrapKey(base.runs.wrappedKey()).wrappedKey();

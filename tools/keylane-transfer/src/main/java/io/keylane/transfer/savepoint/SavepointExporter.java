@@ -60,7 +60,9 @@ public record SavepointExporter(SavepointStorage storage, JobGraph graph, Path o
             });
             List<KeyGroupExport.Summary> summaries = parts.readResults();
             if (summaries.size() == keyGroupCount) {
-                PrivateFiles.writeFile(outputDirectory.resolve(HEADER_FILE_NAME), format.formatHeader(summaries, source.key().deriveExportKey(exportId)));
+                PrivateFiles.writeFile(
+                        outputDirectory.resolve(HEADER_FILE_NAME),
+                        format.formatHeader(summaries, source.key().deriveExportKey(exportId)));
             }
             return new Progress(summaries.size(), keyGroupCount);
         }

@@ -1,9 +1,5 @@
 package io.keylane.transfer.state;
 
-import java.util.stream.IntStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.serialization.ByteWriter;
@@ -12,9 +8,12 @@ import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * The header's {@code entry_checksum}, which shows whether an import has the exported entries. The low 32 bits of an entry's hash
@@ -100,7 +99,9 @@ public record EntryChecksum(long hashSum, List<Integer> sample, List<Long> keyFo
     String formatChecksum() {
         return Long.toHexString(hashSum) + "-"
                 + sample.stream().map(HexFormat.of()::toHexDigits).collect(Collectors.joining())
-                + keyFormatHashes.stream().map(hash -> "-" + Long.toHexString(hash)).collect(Collectors.joining());
+                + keyFormatHashes.stream()
+                        .map(hash -> "-" + Long.toHexString(hash))
+                        .collect(Collectors.joining());
     }
 
     /** Returns false if {@code formats} have replaced an exported key format, so that equal entries have other bytes. */

@@ -1,8 +1,7 @@
 package io.keylane.transfer.state;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.chain.StoredFragmentWatermarks;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the key groups of a checkpoint one by one, and derives the export's header from their summaries. Thread-safe. */
 public final class KeyGroupExport {

@@ -1,9 +1,5 @@
 package io.keylane.transfer.state;
 
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.api.JobGraph;
@@ -18,15 +14,17 @@ import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.transfer.editor.ShardRange;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Writes all state of one checkpoint, or that of one key, as JSON. */
 final class StateQuery {

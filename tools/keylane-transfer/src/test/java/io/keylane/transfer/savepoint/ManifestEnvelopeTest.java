@@ -100,7 +100,8 @@ class ManifestEnvelopeTest {
         SavepointDirectory base = isInterrupted ? null : storage;
         Path rotatedPath = directory.resolve("rotated");
         var rotated = new SavepointDirectory(rotatedPath, TestSavepoints.createEncryptedAccess(directory, 2, 1));
-        DataKey leakedKey = storage.unwrapKey(SavepointManifest.readManifest(storage).findWrappedKey());
+        DataKey leakedKey =
+                storage.unwrapKey(SavepointManifest.readManifest(storage).findWrappedKey());
         if (isInterrupted) {
             CreationFence.storeKey(Files.createDirectory(rotatedPath), leakedKey);
         }
@@ -112,7 +113,8 @@ class ManifestEnvelopeTest {
         TestSavepoints.createSavepoint(later, new SavepointDirectory(rotatedPath, newAccess), RUN, laterRun);
 
         long runId = laterRun.summary().runId();
-        assertThat(RunFile.isIntact(RunFile.getPath(later.getPath(), 0, runId), runId, leakedKey)).isFalse();
+        assertThat(RunFile.isIntact(RunFile.getPath(later.getPath(), 0, runId), runId, leakedKey))
+                .isFalse();
         assertThat(TestSavepoints.restoreKeys(later)).containsExactly("key", "later");
         assertThat(Files.isSameFile(
                         RunFile.getPath(later.getPath(), 0, RUN.summary().runId()),

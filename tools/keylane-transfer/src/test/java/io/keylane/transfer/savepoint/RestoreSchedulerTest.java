@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.RepairMessage.CopyProgress;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ class RestoreSchedulerTest {
             null,
             new RunSource(
                     new SavepointDirectory(Path.of("savepoint"), SavepointAccess.LOCAL),
-                    new SavepointRuns(1, List.of(List.of()), null)),
+                    new SavepointRuns(1, List.of(List.of(new SavepointRuns.SavedRun("0", 100, null, null))), null)),
             null,
             new AtomicLong(),
             clockNanos::get);
@@ -65,12 +66,25 @@ class RestoreSchedulerTest {
         assertThat(isCompleteAfter(1, true, true, true)).isTrue();
     }
 
+    @Test
+    void measuresProgressWithinShardFromFirstStatus() {
+        assertThat(scheduler.computeRestoredFraction(PLACEMENT)).isEmpty();
+
+        isCompleteAfter(1, true, false);
+        assertThat(scheduler.computeRestoredFraction(PLACEMENT)).hasValue(0.5);
+
+        scheduler.handleStatus(
+                "storage-1",
+                new RestoreStatus(1, 0, JobProgress.NONE, new int[0], 0, List.of(new CopyProgress(0, 500))));
+        assertThat(scheduler.computeRestoredFraction(PLACEMENT)).hasValue(0.75);
+    }
+
     private boolean isCompleteAfter(int seconds, boolean... isRestoredByNode) {
         clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(seconds));
         for (int index = 0; index < isRestoredByNode.length; index++) {
             scheduler.handleStatus(
                     "storage-" + index,
-                    new RestoreStatus(1, 0, JobProgress.NONE, new int[isRestoredByNode[index] ? 1 : 0], 0));
+                    new RestoreStatus(1, 0, JobProgress.NONE, new int[isRestoredByNode[index] ? 1 : 0], 0, List.of()));
         }
         return scheduler.checkCompletion(PLACEMENT);
     }

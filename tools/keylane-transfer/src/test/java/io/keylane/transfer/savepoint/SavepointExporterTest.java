@@ -1,9 +1,5 @@
 package io.keylane.transfer.savepoint;
 
-import io.keylane.transfer.state.ImportOptions;
-import io.keylane.transfer.load.ExportFiles;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +11,8 @@ import io.keylane.api.window.Windows;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.transfer.load.ExportFiles;
+import io.keylane.transfer.state.ImportOptions;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -22,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavepointExporterTest {
     record Totals(long amount, long eventCount) {}
@@ -61,7 +61,8 @@ class SavepointExporterTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void encryptsWorkDirectoryOfImportIfSavepointIsEncrypted(boolean isEncrypted, @TempDir Path directory) throws IOException {
+    void encryptsWorkDirectoryOfImportIfSavepointIsEncrypted(boolean isEncrypted, @TempDir Path directory)
+            throws IOException {
         var storage = new SavepointDirectory(
                 directory.resolve("savepoint"),
                 isEncrypted ? TestSavepoints.createEncryptedAccess(directory, 1) : SavepointAccess.LOCAL);

@@ -141,7 +141,8 @@ class EntryCountTest {
 
         assertThatThrownBy(() -> importLines(concatenateLines(lines.subList(0, lines.size() - lostCount), addedLines)))
                 .hasMessageContaining("entry_checksum");
-        assertThat(importLines(concatenateLines(concatenateLines(lines.subList(0, 2), addedLines), lines.subList(2, 201))))
+        assertThat(importLines(
+                        concatenateLines(concatenateLines(lines.subList(0, 2), addedLines), lines.subList(2, 201))))
                 .isEqualTo(400 + correctedCount + " entries");
     }
 

@@ -76,6 +76,11 @@ public final class ImportedRuns {
         return partialRun != null && partialRun.getRunId() == runId ? partialRun.getNextPartIndex() : 0;
     }
 
+    /** Returns 0 for another run than the partial one. */
+    public double getCopiedFraction(long runId) {
+        return partialRun != null && partialRun.getRunId() == runId ? partialRun.getCopiedFraction() : 0;
+    }
+
     /** Takes one step in the verification of the partial run of an earlier process. Returns false if none was left. */
     public boolean verifyNextParts() {
         ResumableRunCopy copy = partialRun;

@@ -62,6 +62,10 @@ final class ResumableRunCopy {
         return parts.size();
     }
 
+    double getCopiedFraction() {
+        return copy == null ? 0 : (double) copy.getNextPartIndex() / copy.getPartCount();
+    }
+
     /** The caller holds the lock. */
     Manifest.PartialRunEntry createEntry() {
         return new Manifest.PartialRunEntry(runId, directoryBytes, List.copyOf(parts));

@@ -161,6 +161,20 @@ public final class RunImport implements ShardImport {
     }
 
     @Override
+    public double getCopiedFraction() {
+        synchronized (copies) {
+            double totalBytes = 0;
+            double copiedBytes = 0;
+            for (RunSummary run : laterRuns) {
+                totalBytes += (double) run.byteCount();
+                copiedBytes += (double) run.byteCount()
+                        * (isClosed || findLaterRun(run.runId()) != null ? 1 : copies.getCopiedFraction(run.runId()));
+            }
+            return totalBytes == 0 ? 1 : copiedBytes / totalBytes;
+        }
+    }
+
+    @Override
     public List<RunQuery> createQueries() {
         synchronized (copies) {
             if (isClosed || copies.verifyNextParts()) {
