@@ -51,7 +51,7 @@ class WrittenInputTest {
         public long cents;
     }
 
-    static final class Price {
+    static class Price {
         public int quantity;
         public BigDecimal rate;
         private long cents;
@@ -83,6 +83,22 @@ class WrittenInputTest {
 
         @JsonSetter(nulls = Nulls.SKIP)
         public void setFree(boolean ignored) {}
+    }
+
+    static final class DerivedPrice extends Price {
+        @JsonSetter(nulls = Nulls.SKIP)
+        @Override
+        public void setCents(long cents) {
+            super.setCents(cents);
+        }
+    }
+
+    static final class DerivedMerchant extends Merchant {
+        @JsonSetter(nulls = Nulls.SKIP)
+        @Override
+        public void setCategory(int category) {
+            super.setCategory(category);
+        }
     }
 
     record Fee(long amount, String reason) {}
@@ -137,7 +153,7 @@ class WrittenInputTest {
         public void setItemCount(int ignored) {}
     }
 
-    static final class Merchant {
+    static class Merchant {
         private int code;
         private char side;
 
@@ -323,6 +339,8 @@ class WrittenInputTest {
             @JsonFormat(pattern = "YYYY-MM-dd") Date weekYear,
             @JsonFormat(pattern = "YYYY-'W'ww-u") Date week,
             Price price,
+            DerivedPrice derivedPrice,
+            DerivedMerchant derivedMerchant,
             List<Price> prices) {}
 
     private static final io.keylane.json.JsonFormat<Input> FORMAT = io.keylane.json.JsonFormat.forClass(Input.class);
@@ -338,6 +356,10 @@ class WrittenInputTest {
             "date":"2026-03-02T03:04:05.678+00:00"            | "2026-03-02T03:04:05.678Z"
             "date":"2026-03-02T03:04:05.678+0100"             | "2026-03-02T02:04:05.678Z"
             "price":{"quantity":1,"cents":250,"rate":0.10}    | "cents":250,"euros":2,"free":false,"quantity":1,"rate":0.10
+            "derivedPrice":{"quantity":1,"euros":2,"cent":1}  | "cents":200
+            "derivedPrice":{"text":"0.00","quantity":1}       | "cents":0,"euros":0,"free":true
+            "derivedMerchant":{"categoryText":"5411","side":"B"} | "category":5411
+            "derivedMerchant":{"categoryText":"0","side":"B"} | "category":0
             "order":{"cardId":"a","other":1}                  | "cardId":"a"
             "order":{"cents":2,"fee_amount":3,"other":1}      | "fee_amount":3
             "cart":{"items":["book"]}                         | "itemCount":1
@@ -363,6 +385,8 @@ class WrittenInputTest {
             "date":"2026-03-02T03:04:05.678+05:30" | expected the pattern
             "date":"2026-03-02T03:04:05.678Z00"    | expected the pattern
             "price":{"cents":2}                    | 'price.quantity': the value is missing
+            "derivedPrice":{"euros":2}             | 'derivedPrice.quantity': the value is missing
+            "merchant":{"categoryText":"5411","side":"B"} | 'merchant.category': the value is missing
             "price":{"quantity":1}                 | 'price.cents': the value is missing
             "price":{"cents":1,"quantity":1.5}     | 'price.quantity': the value is not a valid
             "payment":{"cents":1,"x_cnets":1}      | the unknown field 'x_cnets'

@@ -389,6 +389,25 @@ class KafkaSourceTest extends BrokerFixture {
     }
 
     @Test
+    void reportsAddedPartitionBeforeLaterRecords() throws Exception {
+        produceTransaction(true, "a");
+        var alignment = new AddedPartitionTest.ManualAlignment(List.of(1));
+        try (var reader = new TestReader(source, source.discoverPartitions(), alignment)) {
+            reader.readThrough("a");
+            broker.setPartitionCount(topic, 2);
+            try (var producer = broker.openProducer("other")) {
+                producer.beginTransaction();
+                producer.send(new ProducerRecord<>(topic, 1, null, "unread")).get();
+                producer.send(new ProducerRecord<>(topic, 0, null, "b")).get();
+                producer.commitTransaction();
+            }
+            reader.pollUntil(() -> alignment.hasAddedPartitions);
+
+            assertThat(reader.records).noneMatch(record -> record.value()[0] == 'b');
+        }
+    }
+
+    @Test
     void refusesReaderOfWrapperThatOmitsAlignment() {
         List<PartitionOffset> starts = source.discoverPartitions();
 
