@@ -1,6 +1,6 @@
 """Writes the files of ParquetFormatTest with another implementation. Needs pyarrow."""
 
-from datetime import date
+from datetime import date, datetime
 from decimal import Decimal
 from pathlib import Path
 
@@ -23,3 +23,23 @@ for codec in ("snappy", "zstd", "gzip"):
     path = Path(__file__).with_name(f"{codec}.parquet")
     uses_int96 = codec == "gzip"
     parquet.write_table(table, path, row_group_size=2, compression=codec, use_deprecated_int96_timestamps=uses_int96)
+
+DIGEST = b"0cc175b9c0f1b6a8"
+TIME = datetime(2024, 3, 1, 10, 1)
+UTC_TIMESTAMP = arrow.timestamp("ms", "UTC")
+DEVICE = arrow.struct([("token", arrow.binary()), ("created_at", UTC_TIMESTAMP), ("unused", arrow.binary())])
+nested = arrow.table(
+    {
+        "digests": [[DIGEST]],
+        "device": arrow.array([{"token": DIGEST, "created_at": TIME, "unused": b"\xff"}], DEVICE),
+        "by_digest": arrow.array([[(DIGEST, DIGEST)]], arrow.map_(arrow.binary(), arrow.binary())),
+        "by_time": arrow.array([[(TIME, [TIME])]], arrow.map_(UTC_TIMESTAMP, arrow.list_(UTC_TIMESTAMP))),
+        "digest": [DIGEST],
+        "text": [DIGEST.decode()],
+        "local_time": [TIME],
+        "quantity": [5.0],
+        "score": arrow.array([1.25], arrow.float32()).cast(arrow.float16()),
+    }
+)
+parquet.write_table(nested, Path(__file__).with_name("nested.parquet"), data_page_version="2.0", store_schema=False)
+parquet.write_table(nested.select(["quantity"]), Path(__file__).with_name("brotli.parquet"), compression="brotli")

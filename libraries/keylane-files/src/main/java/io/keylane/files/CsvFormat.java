@@ -1,147 +1,115 @@
 package io.keylane.files;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.IOException;
-import java.math.BigDecimal;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * CSV with a header, in UTF-8 or UTF-16, and optionally in gzip. The delimiter is whichever of comma, semicolon, tab and bar gives the
- * header the most columns. Spaces around a cell count only inside quotes. An empty cell is null, except in a {@code String}. Rows are numbered as in a spreadsheet.
+ * header the most columns that match the row class. Spaces around a cell count only inside quotes. An empty cell is null, except in a
+ * {@code String}. Rows are numbered as in a spreadsheet.
  */
 public final class CsvFormat implements TableFormat {
-    private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-    private static final int MAX_NUMBER_LENGTH = 1000;
+
+    private record Header(char delimiter, List<String> columnNames) {}
 
     @Override
     public RowReader openFile(Path file, FileChannel channel, RowType type) throws IOException {
-        CsvRows rows = new CsvRows(file, channel, selectDelimiter(file));
-        if (rows.readRow(0) >= 0) {
-            rows.columnCount = rows.cells.size();
-            try {
-                rows.propertiesByIndex = type.matchColumns(file, rows.cells);
-            } catch (ConnectorException exception) {
-                throw new ConnectorException(
-                        exception.getMessage()
-                                + ". The first row must be the header, without a title or \"sep=\" line above it",
-                        exception);
-            }
+        List<Header> headers = readHeaders(file);
+        if (headers.isEmpty()) {
+            return new CsvReader(
+                    new CsvRows(InputStream.nullInputStream(), DELIMITERS.get(0)),
+                    new RowType.Columns(new TreeMap<>(), Map.of()));
         }
-        return rows;
+        ConnectorException refusal = null;
+        for (Header header : headers) {
+            RowType.Columns columns;
+            try {
+                columns = type.matchColumns(file, header.columnNames);
+            } catch (ConnectorException exception) {
+                refusal = Objects.requireNonNullElse(refusal, exception);
+                continue;
+            }
+            CsvRows rows = openRows(file, channel, header.delimiter);
+            rows.readRow(0);
+            return new CsvReader(rows, columns);
+        }
+        throw new ConnectorException(
+                Objects.requireNonNull(refusal).getMessage()
+                        + ". The first row must be the header, without a title or \"sep=\" line above it",
+                refusal);
     }
 
-    private static char selectDelimiter(Path file) throws IOException {
-        char selected = DELIMITERS.get(0);
-        int maxColumnCount = 1;
+    /** Returns the header for each delimiter with which it is well-formed, the longest first. A blank file has none. */
+    private static List<Header> readHeaders(Path file) throws IOException {
+        List<Header> headers = new ArrayList<>();
+        String error = null;
         for (char delimiter : DELIMITERS) {
             try (FileChannel channel = FileChannel.open(file);
-                    CsvRows rows = new CsvRows(file, channel, delimiter)) {
-                if (rows.readRow(0) >= 0 && rows.cells.size() > maxColumnCount) {
-                    maxColumnCount = rows.cells.size();
-                    selected = delimiter;
+                    CsvRows rows = openRows(file, channel, delimiter)) {
+                if (rows.readRow(0) < 0) {
+                    // Such a file may have rows of only this delimiter.
+                    return List.of();
+                } else if (rows.findError() == null) {
+                    headers.add(new Header(delimiter, List.copyOf(rows.getCells())));
+                } else {
+                    // A quoted name may precede another delimiter.
+                    error = rows.findError();
                 }
-            } catch (JsonProcessingException exception) {
-                // A quoted name precedes another delimiter.
             }
         }
-        return selected;
+        if (headers.isEmpty()) {
+            throw new ConnectorException("%s has a malformed header: %s".formatted(file, error));
+        }
+        headers.sort(Comparator.comparingInt(header -> -header.columnNames.size()));
+        return headers;
     }
 
-    /** Writes any other value as a string, which the binding then refuses with the field's name. */
-    private static void writeCell(String cell, RowType.Property property, JsonGenerator generator) throws IOException {
-        String text = cell.strip();
-        if (property.valueClass() == String.class) {
-            generator.writeString(cell);
-        } else if (text.isEmpty()) {
-            generator.writeNull();
-        } else if (property.valueClass() == Boolean.class && (text.equalsIgnoreCase("true") || text.equals("1"))) {
-            generator.writeBoolean(true);
-        } else if (property.valueClass() == Boolean.class && (text.equalsIgnoreCase("false") || text.equals("0"))) {
-            generator.writeBoolean(false);
-        } else if (property.isNumber() && text.length() <= MAX_NUMBER_LENGTH) {
-            generator.writeNumber(parseNumber(text, property));
-        } else {
-            generator.writeString(text);
-        }
+    private static CsvRows openRows(Path file, FileChannel channel, char delimiter) throws IOException {
+        return new CsvRows(
+                InputFiles.openContent(file, channel, signature -> "%s is %s, but must be CSV"
+                        .formatted(file, signature.getDescription())),
+                delimiter);
     }
 
-    /** Accepts the suffix ".0" for an integer, as pandas writes it. A longer one could be a group of thousands. */
-    private static BigDecimal parseNumber(String text, RowType.Property property) {
-        try {
-            boolean hasZeroSuffix =
-                    text.endsWith(".0") && text.length() > 2 && property.valueClass() != BigDecimal.class;
-            return new BigDecimal(hasZeroSuffix ? text.substring(0, text.length() - 2) : text);
-        } catch (NumberFormatException exception) {
-            throw new MalformedBytesException(
-                    "field '%s': the cell is no number such as -1234.5, without grouping, a unit or a decimal comma"
-                            .formatted(property.name()));
-        }
-    }
-
-    private static final class CsvRows implements RowReader {
-        private final CsvParser parser;
-        private final List<String> cells = new ArrayList<>();
-        private Map<Integer, RowType.Property> propertiesByIndex = Map.of();
-        private int columnCount;
-        private long rowNumber;
-
-        CsvRows(Path file, FileChannel channel, char delimiter) throws IOException {
-            parser = CSV.createParser(InputFiles.openContent(file, channel, signature -> "%s is %s, but must be CSV"
-                    .formatted(file, signature.getDescription())));
-            parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
-        }
-
+    private record CsvReader(CsvRows rows, RowType.Columns columns) implements RowReader {
         @Override
         public long readRow(long minNumber) throws IOException {
-            while (parser.nextToken() != null) {
-                cells.clear();
-                boolean isBlank = true;
-                while (parser.nextToken() == JsonToken.VALUE_STRING) {
-                    cells.add(parser.getText());
-                    isBlank &= parser.getText().isBlank();
-                }
-                if (++rowNumber >= minNumber && !isBlank) {
-                    return rowNumber;
-                }
-            }
-            return -1;
+            return rows.readRow(minNumber);
         }
 
         @Override
         public void writeFields(JsonGenerator generator) throws IOException {
-            if (cells.size() != columnCount) {
-                throw new MalformedBytesException(
-                        "the row has %d cells, but the header has %d".formatted(cells.size(), columnCount));
+            String error = rows.findError();
+            if (error != null) {
+                throw new MalformedBytesException(error);
             }
-            for (Map.Entry<Integer, RowType.Property> column : propertiesByIndex.entrySet()) {
-                generator.writeFieldName(column.getValue().name());
-                writeCell(cells.get(column.getKey()), column.getValue(), generator);
+            for (Map.Entry<Integer, RowType.Property> column :
+                    columns.propertiesByIndex().entrySet()) {
+                TextCells.writeField(rows.getCells().get(column.getKey()), column.getValue(), generator);
             }
+            columns.writeDirectoryFields(generator);
         }
 
         @Override
         public String formatRow() {
-            return cells.stream()
-                    .map(cell -> '"' + cell.replace("\"", "\"\"") + '"')
-                    .collect(Collectors.joining(","));
+            return rows.formatRow();
         }
 
         @Override
         public void close() throws IOException {
-            parser.close();
+            rows.close();
         }
     }
 }

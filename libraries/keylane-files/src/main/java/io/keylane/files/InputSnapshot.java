@@ -29,6 +29,7 @@ final class InputSnapshot {
     private InputSnapshot(Path root) {
         this.root = root;
         this.files = InputFiles.listFiles(root);
+        DeltaLog.checkFiles(files.getFiles());
         for (int partition = 0; partition < files.getCount(); partition++) {
             versions.add(readVersion(files.getFiles().get(partition)));
             partitions.add(new PartitionOffset(partition, files.computeIdentity(partition), 0));

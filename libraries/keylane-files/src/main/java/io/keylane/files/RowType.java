@@ -1,65 +1,105 @@
 package io.keylane.files;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.util.ClassUtil;
 import io.keylane.api.connector.ConnectorException;
-import io.keylane.json.JsonFormat;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** The properties of the class to which a {@link TableSource} binds rows. */
+/** Matches the columns of a table, or the fields of a nested value, with the properties of a class. */
 public final class RowType {
-    /** {@code valueClass} is not primitive. */
-    public record Property(SerializedString name, Class<?> valueClass) {
-        public boolean isNumber() {
-            return Number.class.isAssignableFrom(valueClass);
+    /**
+     * @param acceptedNames {@code name}, and then its aliases
+     * @param isRequired false if the property is derived, or belongs to a subtype
+     */
+    public record Property(SerializedString name, List<String> acceptedNames, ValueType type, boolean isRequired) {
+        /** Returns the indexes of the best matches. Names may differ in case, spaces, hyphens and underscores. */
+        private int[] findIndexes(List<String> columnNames) {
+            for (String acceptedName : acceptedNames) {
+                UnaryOperator<String> normalizer = columnNames.contains(acceptedName)
+                        ? text -> text
+                        : text -> text.replaceAll("[\\h_-]", "").toLowerCase(Locale.ROOT);
+                int[] indexes = IntStream.range(0, columnNames.size())
+                        .filter(index ->
+                                normalizer.apply(columnNames.get(index)).equals(normalizer.apply(acceptedName)))
+                        .toArray();
+                if (indexes.length > 0) {
+                    return indexes;
+                }
+            }
+            return new int[0];
+        }
+    }
+
+    /** The properties of one file, by the index of their column, and those whose value is in the name of a directory. */
+    public record Columns(
+            SortedMap<Integer, Property> propertiesByIndex, Map<Property, PartitionDirectory> directories) {
+        public void writeDirectoryFields(JsonGenerator generator) throws IOException {
+            for (Map.Entry<Property, PartitionDirectory> directory : directories.entrySet()) {
+                directory.getValue().writeField(directory.getKey(), generator);
+            }
         }
     }
 
     private final List<Property> properties;
 
     public RowType(Class<?> rowClass) {
-        ObjectMapper mapper = JsonFormat.createMapperBuilder().build();
-        properties =
-                mapper.getDeserializationConfig().introspect(mapper.constructType(rowClass)).findProperties().stream()
-                        .map(property -> new Property(
-                                new SerializedString(property.getName()),
-                                property.getRawPrimaryType().isPrimitive()
-                                        ? ClassUtil.wrapperType(property.getRawPrimaryType())
-                                        : property.getRawPrimaryType()))
-                        .toList();
+        this(ValueType.forClass(rowClass));
         if (properties.isEmpty()) {
             throw new IllegalArgumentException(
                     "rowClass=%s has no property to which a column could bind".formatted(rowClass.getName()));
         }
     }
 
-    /**
-     * Returns the properties by the index of their column. Names may differ in case, spaces, hyphens and underscores.
-     *
-     * @throws ConnectorException unless each property has exactly one column
-     */
-    public SortedMap<Integer, Property> matchColumns(Path file, List<String> columnNames) {
-        SortedMap<Integer, Property> propertiesByIndex = new TreeMap<>();
+    public RowType(ValueType type) {
+        properties = type.listProperties();
+    }
+
+    /** @throws ConnectorException unless each required property has exactly one column or partition directory */
+    public Columns matchColumns(Path file, List<String> columnNames) {
+        var columns = new Columns(matchFields(columnNames), new LinkedHashMap<>());
+        List<PartitionDirectory> directories = PartitionDirectory.listDirectories(file);
         for (Property property : properties) {
-            String name = property.name.getValue();
-            UnaryOperator<String> normalizer = columnNames.contains(name)
-                    ? text -> text
-                    : text -> text.replaceAll("[\\h_-]", "").toLowerCase(Locale.ROOT);
-            int[] indexes = IntStream.range(0, columnNames.size())
-                    .filter(index -> normalizer.apply(columnNames.get(index)).equals(normalizer.apply(name)))
-                    .toArray();
-            if (indexes.length != 1 || propertiesByIndex.put(indexes[0], property) != null) {
+            if (columns.propertiesByIndex.containsValue(property)) {
+                continue;
+            }
+            int columnCount = property.findIndexes(columnNames).length;
+            int[] directoryIndexes = property.findIndexes(
+                    directories.stream().map(PartitionDirectory::columnName).toList());
+            if (columnCount == 0 && directoryIndexes.length == 1) {
+                columns.directories.put(property, directories.get(directoryIndexes[0]));
+            } else if (property.isRequired) {
                 // The names may be values, if a file has no header.
                 throw new ConnectorException(
                         "%s must have a column of its own for the property '%s', but %d of its %d column names match"
-                                .formatted(file, name, indexes.length, columnNames.size()));
+                                .formatted(file, property.name.getValue(), columnCount, columnNames.size()));
+            }
+        }
+        return columns;
+    }
+
+    /** Returns the properties that have exactly one field, by its index. An exact name, and then a required property, has precedence. */
+    public SortedMap<Integer, Property> matchFields(List<String> fieldNames) {
+        SortedMap<Integer, Property> propertiesByIndex = new TreeMap<>();
+        for (Property property : properties) {
+            int[] indexes = property.findIndexes(fieldNames);
+            if (indexes.length == 1) {
+                propertiesByIndex.merge(
+                        indexes[0],
+                        property,
+                        (first, second) -> second.name.getValue().equals(fieldNames.get(indexes[0]))
+                                        || (!first.isRequired
+                                                && !first.name.getValue().equals(fieldNames.get(indexes[0])))
+                                ? second
+                                : first);
             }
         }
         return propertiesByIndex;

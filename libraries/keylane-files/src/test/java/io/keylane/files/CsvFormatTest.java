@@ -3,6 +3,10 @@ package io.keylane.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
@@ -14,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +36,23 @@ class CsvFormatTest {
             boolean declined,
             @Nullable Instant time) {}
 
+    record Note(long id, String note) {}
+
+    record Cents(@JsonValue long value) {}
+
+    record Purchase(
+            @JsonAlias("totalCents") Cents amount,
+            Optional<Long> quantity,
+            OptionalInt count,
+            Optional<Boolean> isNew,
+            Optional<String> note,
+            @JsonIgnore @Nullable String cache,
+            @JsonUnwrapped(prefix = "shop_") Note shop) {
+        public boolean isRefund() {
+            return amount.value < 0;
+        }
+    }
+
     private static final List<Object> EXPECTED =
             List.of(new Payment("007", 12, true, Instant.EPOCH), new Payment("é, \"b\"\n", -3, false, null));
     private static final String CLEAN =
@@ -37,6 +60,8 @@ class CsvFormatTest {
 
     @TempDir
     Path directory;
+
+    private boolean acceptsRejections;
 
     @ParameterizedTest
     @ValueSource(
@@ -82,15 +107,108 @@ class CsvFormatTest {
                 .hasMessageContaining("UTF-8");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "3,\"Best\" Shop",
+                "3,\"the \\\"Best\\\" Shop\"",
+                "3,\"a \\\"b\\\",\"",
+                "3,\"Best Shop",
+                "3,\"first\nsecond\n\\\"third\\\"\nlast\"",
+                "3,Café",
+                "3,\"Café\nCentral\"",
+                "3,a,b"
+            })
+    void rejectsOnlyTheMalformedRow(String row) throws IOException {
+        acceptsRejections = true;
+        for (String lineEnd : List.of("\n", "\r\n", "\r")) {
+            for (String quote : List.of("", "\"")) {
+                String valid = "%d," + quote + "shop" + quote;
+                String text = String.join(
+                        "\n", "id,note", valid.formatted(2), row, valid.formatted(4), "", row, valid.formatted(7), row);
+                byte[] content = text.replace("\n", lineEnd).getBytes(StandardCharsets.ISO_8859_1);
+                List<Object> expected =
+                        List.of(new Note(2, "shop"), 3L, new Note(4, "shop"), 6L, new Note(7, "shop"), 8L);
+
+                assertThat(readRows("input.csv", content, Note.class, 0)).isEqualTo(expected);
+                assertThat(readRows("input.csv", content, Note.class, 7)).isEqualTo(expected.subList(4, 6));
+            }
+        }
+    }
+
+    @Test
+    void continuesAfterQuoteThatIsOpenBeyondTheCellLimit() throws IOException {
+        acceptsRejections = true;
+        String text = "id,note\n2,\"open\n" + ("0," + "n".repeat(1 << 20) + "\n").repeat(21);
+
+        assertThat(readRows("input.csv", text.getBytes(StandardCharsets.UTF_8), Note.class, 0))
+                .hasSize(22)
+                .startsWith(2L);
+    }
+
+    @Test
+    void selectsDelimiterThatMatchesTheRowClass() throws IOException {
+        byte[] content = "id;note;\"Price, net, EUR\"\n1;a;2".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(readRows("input.csv", content, Note.class, 0)).containsExactly(new Note(1, "a"));
+    }
+
+    @Test
+    void readsRowClassesOfJsonLines() throws IOException {
+        byte[] content = "total_cents,quantity,count,is_new,note,shop_id,shop_note\n5,6,7,1,,8,a\n-5,,,,b,9,"
+                .getBytes(StandardCharsets.UTF_8);
+
+        assertThat(readRows("input.csv", content, Purchase.class, 0))
+                .containsExactly(
+                        new Purchase(
+                                new Cents(5),
+                                Optional.of(6L),
+                                OptionalInt.of(7),
+                                Optional.of(true),
+                                Optional.empty(),
+                                null,
+                                new Note(8, "a")),
+                        new Purchase(
+                                new Cents(-5),
+                                Optional.empty(),
+                                OptionalInt.empty(),
+                                Optional.empty(),
+                                Optional.of("b"),
+                                null,
+                                new Note(9, "")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"id=7/note=a%2Fb+c%, a/b+c%", "ID=7/note=__HIVE_DEFAULT_PARTITION__,"})
+    void readsColumnsOfPartitionDirectories(String path, String note) throws IOException {
+        byte[] content = "other\n1".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(readRows(path + "/input.csv", content, Note.class, 0)).containsExactly(new Note(7, note));
+    }
+
     private List<Object> readRows(byte[] content, long offset) throws IOException {
-        Source<Payment> source = TableSource.create(
-                Files.write(directory.resolve("input.csv"), content), new CsvFormat(), Payment.class);
+        return readRows("input.csv", content, Payment.class, offset);
+    }
+
+    /** A rejected row is represented by its number. */
+    private <T> List<Object> readRows(String path, byte[] content, Class<T> rowClass, long offset) throws IOException {
+        Path file = directory.resolve(path);
+        Files.createDirectories(file.getParent());
+        Source<T> source = TableSource.create(Files.write(file, content), new CsvFormat(), rowClass);
         List<Object> rows = new ArrayList<>();
         AtomicBoolean hasEnded = new AtomicBoolean();
-        var output = new SourceOutput<Payment>() {
+        var output = new SourceOutput<T>() {
             @Override
-            public void emitRecord(int partition, long rowNumber, Payment record) {
+            public void emitRecord(int partition, long rowNumber, T record) {
                 rows.add(record);
+            }
+
+            @Override
+            public void rejectRecord(int partition, long rowNumber, Object input, RuntimeException failure) {
+                if (!acceptsRejections) {
+                    throw failure;
+                }
+                rows.add(rowNumber);
             }
 
             @Override

@@ -18,13 +18,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 
 /** Finds and validates the encoding of JSON. Jackson's parsers accept overlong UTF-8 and unpaired surrogates. */
-final class TextEncoding {
+public final class TextEncoding {
     private static final int MAX_UNIT_BYTES = 4;
 
     private TextEncoding() {}
 
     /** Jackson infers UTF-16 and UTF-32 from zero bytes. A file that was truncated under its writer also starts with those. */
-    static JsonEncoding detectEncoding(byte[] bytes, int offset, int length) throws IOException {
+    public static JsonEncoding detectEncoding(byte[] bytes, int offset, int length) throws IOException {
         int end = offset + length;
         if (length < 2 || (bytes[offset] > 0 && bytes[offset + 1] != 0)) {
             return JsonEncoding.UTF8;

@@ -1,102 +1,59 @@
 package io.keylane.parquet;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.files.RowType;
+import io.keylane.files.ValueType;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
-import java.time.temporal.JulianFields;
-import java.util.Set;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.parquet.example.data.Group;
-import org.apache.parquet.example.data.simple.NanoTime;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
-import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
-import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
-/** Writes Parquet values as JSON, by their logical types. */
-record ValueWriter(JsonGenerator generator, RowType.Property property) {
-    private static final Set<LogicalTypeAnnotation> TEXT_TYPES = Set.of(
-            LogicalTypeAnnotation.stringType(), LogicalTypeAnnotation.enumType(), LogicalTypeAnnotation.jsonType());
+/** Writes the lists, maps and structs of one file as JSON, and follows their target types to each primitive value. */
+final class ValueWriter {
+    private final Map<ValueType, RowType> rowTypes = new HashMap<>();
 
-    void writeField(Group group, int field) throws IOException {
+    /** Equal types at different positions of the schema can have different targets. */
+    private final Map<Type, Map<ValueType, Map<Integer, RowType.Property>>> propertiesByStruct =
+            new IdentityHashMap<>();
+
+    void writeField(Group group, int field, ValueType target, JsonGenerator generator) throws IOException {
         int valueCount = group.getFieldRepetitionCount(field);
         if (group.getType().getType(field).isRepetition(Type.Repetition.REPEATED)) {
+            ValueType elementType = target.getElementType();
             generator.writeStartArray();
             for (int index = 0; index < valueCount; index++) {
-                writeValue(group, field, index);
+                writeValue(group, field, index, elementType, generator);
             }
             generator.writeEndArray();
         } else if (valueCount == 0) {
             generator.writeNull();
         } else {
-            writeValue(group, field, 0);
+            writeValue(group, field, 0, target, generator);
         }
     }
 
-    private void writeValue(Group group, int field, int index) throws IOException {
-        Type type = group.getType().getType(field);
-        if (!type.isPrimitive()) {
-            writeGroup(group.getGroup(field, index), group.getType());
-            return;
-        }
-        switch (type.asPrimitiveType().getPrimitiveTypeName()) {
-            case BOOLEAN -> generator.writeBoolean(group.getBoolean(field, index));
-            case FLOAT -> generator.writeNumber(group.getFloat(field, index));
-            case DOUBLE -> generator.writeNumber(group.getDouble(field, index));
-            case INT32 -> writeInteger(group.getInteger(field, index), type.getLogicalTypeAnnotation());
-            case INT64 -> writeInteger(group.getLong(field, index), type.getLogicalTypeAnnotation());
-            case INT96 -> {
-                NanoTime time = NanoTime.fromBinary(group.getInt96(field, index));
-                writeTimestamp(
-                        LocalDate.EPOCH
-                                .with(JulianFields.JULIAN_DAY, time.getJulianDay())
-                                .atStartOfDay()
-                                .plusNanos(time.getTimeOfDayNanos())
-                                .toInstant(ZoneOffset.UTC),
-                        true);
-            }
-            case BINARY, FIXED_LEN_BYTE_ARRAY -> writeBinary(group.getBinary(field, index), type.asPrimitiveType());
-        }
-    }
-
-    private void writeGroup(Group group, Type parent) throws IOException {
-        if (LogicalTypeAnnotation.listType().equals(group.getType().getLogicalTypeAnnotation())
-                || wrapsListElement(group.getType(), parent)) {
-            writeField(group, 0);
-            return;
-        }
-        generator.writeStartObject();
-        if (LogicalTypeAnnotation.mapType().equals(group.getType().getLogicalTypeAnnotation())) {
-            for (int index = 0; index < group.getFieldRepetitionCount(0); index++) {
-                generator.writeFieldName(formatMapKey(group.getGroup(0, index)));
-                writeField(group.getGroup(0, index), 1);
-            }
+    private void writeValue(Group parent, int field, int index, ValueType target, JsonGenerator generator)
+            throws IOException {
+        Type type = parent.getType().getType(field);
+        LogicalTypeAnnotation logicalType = type.getLogicalTypeAnnotation();
+        if (type.isPrimitive()) {
+            generator.writeObject(ScalarValues.convertValue(parent, field, index, target));
+        } else if (logicalType instanceof LogicalTypeAnnotation.ListLogicalTypeAnnotation
+                || wrapsListElement(type, parent.getType())) {
+            writeField(parent.getGroup(field, index), 0, target, generator);
+        } else if (logicalType instanceof LogicalTypeAnnotation.MapLogicalTypeAnnotation
+                || logicalType instanceof LogicalTypeAnnotation.MapKeyValueTypeAnnotation) {
+            writeMap(parent.getGroup(field, index), target, generator);
         } else {
-            for (int field = 0; field < group.getType().getFieldCount(); field++) {
-                generator.writeFieldName(group.getType().getFieldName(field));
-                writeField(group, field);
-            }
+            writeStruct(parent.getGroup(field, index), target, generator);
         }
-        generator.writeEndObject();
-    }
-
-    private static String formatMapKey(Group entry) {
-        PrimitiveType type = entry.getType().getType(0).asPrimitiveType();
-        return switch (type.getPrimitiveTypeName()) {
-            case INT32 -> type.stringifier().stringify(entry.getInteger(0, 0));
-            case INT64 -> type.stringifier().stringify(entry.getLong(0, 0));
-            case BINARY, FIXED_LEN_BYTE_ARRAY -> type.stringifier().stringify(entry.getBinary(0, 0));
-            default -> entry.getValueToString(0, 0);
-        };
     }
 
     /** The format's rules for the lists of older writers name the exceptions. */
@@ -107,48 +64,75 @@ record ValueWriter(JsonGenerator generator, RowType.Property property) {
                 && !type.getName().equals(parent.getName() + "_tuple");
     }
 
-    private void writeInteger(long value, @Nullable LogicalTypeAnnotation type) throws IOException {
-        if (type instanceof DecimalLogicalTypeAnnotation decimal) {
-            generator.writeNumber(BigDecimal.valueOf(value, decimal.getScale()));
-        } else if (type instanceof LogicalTypeAnnotation.DateLogicalTypeAnnotation) {
-            generator.writeString(LocalDate.ofEpochDay(value).toString());
-        } else if (type instanceof LogicalTypeAnnotation.TimeLogicalTypeAnnotation time) {
-            generator.writeString(LocalTime.MIDNIGHT
-                    .plus(value, ChronoUnit.valueOf(time.getUnit().name()))
-                    .toString());
-        } else if (type instanceof LogicalTypeAnnotation.TimestampLogicalTypeAnnotation timestamp) {
-            writeTimestamp(
-                    Instant.EPOCH.plus(
-                            value, ChronoUnit.valueOf(timestamp.getUnit().name())),
-                    timestamp.isAdjustedToUTC());
-        } else if (type instanceof LogicalTypeAnnotation.IntLogicalTypeAnnotation integer && !integer.isSigned()) {
-            generator.writeNumber(Long.toUnsignedString(value & (-1L >>> (Long.SIZE - integer.getBitWidth()))));
+    private void writeStruct(Group struct, ValueType target, JsonGenerator generator) throws IOException {
+        List<Type> fields = struct.getType().getFields();
+        Map<Integer, RowType.Property> properties = propertiesByStruct
+                .computeIfAbsent(struct.getType(), unused -> new HashMap<>())
+                .computeIfAbsent(
+                        target,
+                        unused -> matchFields(
+                                target, fields.stream().map(Type::getName).toList()));
+        generator.writeStartObject();
+        for (int field = 0; field < fields.size(); field++) {
+            writeMember(fields.get(field).getName(), properties.get(field), struct, field, target, generator);
+        }
+        generator.writeEndObject();
+    }
+
+    /** A map may lack values. It is then a sequence of its keys, or each value is null. */
+    private void writeMap(Group map, ValueType target, JsonGenerator generator) throws IOException {
+        boolean isKeySequence =
+                target.isSequence() && map.getType().getType(0).asGroupType().getFieldCount() == 1;
+        if (isKeySequence) {
+            generator.writeStartArray();
         } else {
-            generator.writeNumber(value);
+            generator.writeStartObject();
+        }
+        for (int index = 0; index < map.getFieldRepetitionCount(0); index++) {
+            Group entry = map.getGroup(0, index);
+            if (isKeySequence) {
+                writeField(entry, 0, target.getElementType(), generator);
+            } else {
+                String key = formatMapKey(entry, target.getKeyType());
+                RowType.Property property =
+                        target.isBean() ? matchFields(target, List.of(key)).get(0) : null;
+                writeMember(key, property, entry, 1, target, generator);
+            }
+        }
+        if (isKeySequence) {
+            generator.writeEndArray();
+        } else {
+            generator.writeEndObject();
         }
     }
 
-    private void writeTimestamp(Instant time, boolean isInstant) throws IOException {
-        if (property.isNumber()) {
-            generator.writeNumber(time.toEpochMilli());
+    /** Keeps the name of an unused field, so that the binding can refuse a misspelled one. */
+    private void writeMember(
+            String name,
+            RowType.@Nullable Property property,
+            Group group,
+            int field,
+            ValueType owner,
+            JsonGenerator generator)
+            throws IOException {
+        generator.writeFieldName(property == null ? name : property.name().getValue());
+        ValueType target = property == null ? owner.findOtherFieldType() : property.type();
+        if (target == null || field == group.getType().getFieldCount()) {
+            generator.writeNull();
         } else {
-            generator.writeString(
-                    isInstant
-                            ? time.toString()
-                            : LocalDateTime.ofInstant(time, ZoneOffset.UTC).toString());
+            writeField(group, field, target, generator);
         }
     }
 
-    private void writeBinary(Binary value, PrimitiveType type) throws IOException {
-        LogicalTypeAnnotation logicalType = type.getLogicalTypeAnnotation();
-        if (logicalType == null && property.valueClass() == byte[].class) {
-            generator.writeBinary(value.getBytes());
-        } else if (logicalType == null || TEXT_TYPES.contains(logicalType)) {
-            generator.writeUTF8String(value.getBytes(), 0, value.length());
-        } else if (logicalType instanceof DecimalLogicalTypeAnnotation decimal) {
-            generator.writeNumber(new BigDecimal(new BigInteger(value.getBytes()), decimal.getScale()));
-        } else {
-            generator.writeString(type.stringifier().stringify(value));
+    private Map<Integer, RowType.Property> matchFields(ValueType target, List<String> fieldNames) {
+        return rowTypes.computeIfAbsent(target, RowType::new).matchFields(fieldNames);
+    }
+
+    private static String formatMapKey(Group entry, ValueType keyType) {
+        if (!entry.getType().getType(0).isPrimitive() || entry.getFieldRepetitionCount(0) == 0) {
+            throw new MalformedBytesException("a key of the map is null or not primitive");
         }
+        Object key = ScalarValues.convertValue(entry, 0, 0, keyType);
+        return key instanceof byte[] bytes ? Base64.getEncoder().encodeToString(bytes) : key.toString();
     }
 }

@@ -152,6 +152,32 @@ class SequentialSourceTest {
         assertThat(cluster.sumFunctionMeters("times", Statistic.TOTAL)).isEqualTo(6);
     }
 
+    @Test
+    void limitsDriftDespiteEmptyPartition() {
+        var files = new SequentialSource(new long[][] {{1, 2, 100, 200}, {300}, {}}, () -> -1);
+        var other = new SequentialSource(new long[][] {{1, 150}}, () -> pauseTimeMillis);
+        pauseTimeMillis = 150;
+        cluster.startWorkers(
+                new GraphJob(graph -> {
+                    graph.setMaxWatermarkDrift(Duration.ofMillis(10));
+                    keyEvents(graph.readFrom("files", files)
+                                    .withEventTime(Event::timeMillis, Duration.ZERO)
+                                    .union(graph.readFrom("other", other)
+                                            .withEventTime(Event::timeMillis, Duration.ZERO)))
+                            .process("echo", new Echo())
+                            .map(Event::timeMillis)
+                            .writeTo(connectors.getDestination().createSink(0));
+                }),
+                List.of());
+        cluster.runUntilIdle();
+        assertThat(getOutput()).containsExactlyInAnyOrder(1L, 1L, 2L, 100L);
+
+        pauseTimeMillis = -1;
+        cluster.crashAndRestore();
+        cluster.runUntilFinished();
+        assertThat(getOutput()).hasSize(7);
+    }
+
     private static DataStream<Long> countWindows(
             DataStream<Event> events, Predicate<Event> filter, boolean hasIdleTimeout) {
         DataStream<Event> filtered = events.filter(filter);

@@ -20,15 +20,12 @@ class ScriptedKnownIssueIT {
     @KnownIssue("The README's known issues describe each id.")
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
-            cases-4, cases/parquet_nested_binary.py
             elastic-1, elastic/logged_records_misread.py
             elastic-3, elastic/replay_runs_other_version.py
             elastic-5, elastic/skip_confirms_applied_record.py
             listed-7, listed/invalid_history_row_stops_job.py
-            cases-5, cases/csv_row_defeats_dead_letters.py
             broadcast-17, broadcast/response_view_ends_workers.py
             broadcast-7, broadcast/service_outage_stops_output.py
-            cases-10, cases/parquet_row_groups_exhaust_heap.py
             erasure-9, erasure/erasure_of_crashed_job_waits.py
             listed-15, listed/oauth_login_at_start.py
             elastic-6, elastic/read_command_stops_job.py
@@ -39,9 +36,6 @@ class ScriptedKnownIssueIT {
             broadcast-8, broadcast/close_is_skipped.py
             gateway-15, gateway/lookup_names_unlisted_checkpoint.py
             elastic-9, elastic/lookup_names_declined_checkpoint.py
-            cases-9, cases/parquet_ordinary_files.py
-            cases-11, cases/row_class_refused.py
-            inputs-8, inputs/empty_file_disables_drift.py
             """)
     void failsToKeepPromise(String bugId, String script, @TempDir Path directory) throws Exception {
         Path root = Path.of(System.getProperty("keylane.root")).normalize();

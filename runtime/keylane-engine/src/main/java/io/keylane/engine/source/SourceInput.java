@@ -123,14 +123,16 @@ final class SourceInput implements SourceOutput<Object> {
         return pauseCondition.test(selectPartition(partition));
     }
 
-    /** A reader of files must finish one before it starts the next, so it pauses only if all are ahead. */
+    /** A reader of files must finish one before it starts the next, so it pauses only if all that hold back the watermark are ahead. */
     boolean isWhollyPaused() {
         boolean isPaused = false;
         for (SourcePartition state : partitions.values()) {
-            if (!state.hasEnded && !pauseCondition.test(state)) {
-                return false;
+            if (!state.hasEnded && !state.lacksEventTimes()) {
+                if (!pauseCondition.test(state)) {
+                    return false;
+                }
+                isPaused = true;
             }
-            isPaused |= !state.hasEnded;
         }
         return isPaused;
     }

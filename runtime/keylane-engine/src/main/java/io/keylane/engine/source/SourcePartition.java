@@ -112,7 +112,7 @@ final class SourcePartition {
     }
 
     /** A record that was future-dated in the preview may have an event time when it is processed. */
-    private boolean lacksEventTimes() {
+    boolean lacksEventTimes() {
         return hasPreviewEnded && eventCount == 0 && !isWatermarkHeld;
     }
 

@@ -1,0 +1,151 @@
+package io.keylane.parquet;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.files.RowType;
+import io.keylane.files.TableFormat;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles the rows of one Parquet file. */
+final class ParquetRows implements TableFormat.RowReader {
+    private final Path file;
+    private final FileChannel channel;
+    private final ParquetMetadata footer;
+    private final PageCodecs codecs;
+    private final PageMemory memory;
+    private final RowType.Columns columns;
+    private final List<RowType.Property> properties;
+    private final MessageType projection;
+    private final ValueWriter writer = new ValueWriter();
+    private @Nullable RecordReader<Group> rows;
+    private @Nullable Group row;
+    private int groupIndex;
+    private long groupEndNumber;
+    private long rowNumber;
+
+    ParquetRows(FileChannel channel, ParquetMetadata footer, RowType type, PageCodecs codecs, PageMemory memory) {
+        this.file = codecs.file();
+        this.channel = channel;
+        this.footer = footer;
+        this.codecs = codecs;
+        this.memory = memory;
+        MessageType schema = footer.getFileMetaData().getSchema();
+        columns = type.matchColumns(
+                file, schema.getFields().stream().map(Type::getName).toList());
+        properties = List.copyOf(columns.propertiesByIndex().values());
+        projection = new MessageType(
+                schema.getName(),
+                columns.propertiesByIndex().keySet().stream()
+                        .map(schema.getFields()::get)
+                        .toList());
+    }
+
+    @Override
+    public long readRow(long minNumber) throws IOException {
+        long nextNumber = Math.max(minNumber, rowNumber + 1);
+        try {
+            if (nextNumber > groupEndNumber && !openRowGroup(nextNumber)) {
+                return -1;
+            }
+            for (; rowNumber < nextNumber; rowNumber++) {
+                row = Objects.requireNonNull(rows).read();
+            }
+            return rowNumber;
+        } catch (ConnectorException exception) {
+            throw exception;
+        } catch (RuntimeException | LinkageError exception) {
+            throw new IOException(
+                    "the page after row %d cannot be decoded: %s".formatted(rowNumber, exception), exception);
+        }
+    }
+
+    private boolean openRowGroup(long number) {
+        rows = null;
+        memory.releaseAll();
+        while (number > groupEndNumber) {
+            rowNumber = groupEndNumber;
+            if (groupIndex == footer.getBlocks().size()) {
+                return false;
+            }
+            groupEndNumber += footer.getBlocks().get(groupIndex++).getRowCount();
+        }
+        rows = new ColumnIOFactory(footer.getFileMetaData().getCreatedBy())
+                .getColumnIO(projection)
+                .getRecordReader(
+                        openPages(footer.getBlocks().get(groupIndex - 1)), new GroupRecordConverter(projection));
+        return true;
+    }
+
+    private PageReadStore openPages(BlockMetaData rowGroup) {
+        Map<ColumnPath, ColumnChunkMetaData> chunksByPath = new HashMap<>();
+        rowGroup.getColumns().forEach(chunk -> chunksByPath.put(chunk.getPath(), chunk));
+        return new PageReadStore() {
+            @Override
+            public PageReader getPageReader(ColumnDescriptor column) {
+                return new ColumnPages(
+                        channel,
+                        Objects.requireNonNull(chunksByPath.get(ColumnPath.get(column.getPath()))),
+                        codecs,
+                        memory);
+            }
+
+            @Override
+            public long getRowCount() {
+                return rowGroup.getRowCount();
+            }
+        };
+    }
+
+    @Override
+    public void writeFields(JsonGenerator generator) throws IOException {
+        for (int index = 0; index < properties.size(); index++) {
+            RowType.Property property = properties.get(index);
+            generator.writeFieldName(property.name());
+            try {
+                writer.writeField(Objects.requireNonNull(row), index, property.type(), generator);
+            } catch (ScalarValues.TypeMismatchException exception) {
+                throw new ConnectorException("In the column '%s' of %s, %s"
+                        .formatted(projection.getFieldName(index), file, exception.getMessage()));
+            } catch (MalformedBytesException exception) {
+                throw new MalformedBytesException("field '%s': %s".formatted(property.name(), exception.getMessage()));
+            } catch (DateTimeException | ArithmeticException | NumberFormatException exception) {
+                throw new MalformedBytesException(
+                        "field '%s': the value is out of the range of its Parquet type".formatted(property.name()));
+            }
+        }
+        columns.writeDirectoryFields(generator);
+    }
+
+    @Override
+    public String formatRow() {
+        return String.valueOf(row);
+    }
+
+    @Override
+    public void close() {
+        memory.releaseAll();
+        codecs.factory().release();
+    }
+}
