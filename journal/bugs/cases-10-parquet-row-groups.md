@@ -9,5 +9,6 @@
 **Rejected.** The library's reads of row ranges need page indexes, which pyarrow omits by default.
 
 **Test.** `ParquetFormatTest.holdsOnlyOnePageOfARowGroup`. On 309 columns of parquet-testing, the differences from 0.4.0 are the intended ones, and files with empty pages are now read.
+0.4.0 returned wrong strings for `nation.dict-malformed.parquet`, whose footer understates its chunks; those are right now.
 
 **Cost.** A damaged page is found when it is reached, and not at the start of its row group.

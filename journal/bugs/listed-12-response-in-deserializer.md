@@ -14,8 +14,15 @@
 | Wrap each callback that gets the parser or context | About ten kinds of Jackson handlers, also in a mapper that the job builds. A missed one loses records, whereas a missing frame now only restarts the job. |
 | Require a declaration for each binding error of a type with any custom deserializer | An ordinary invalid field would restart such a job. |
 
-**Left.** A function, Kafka decoder or record constructor that parses a response with a built-in format must still wrap the exception, since it may equally parse the record's own bytes. `guarantees.md` states that, and `ServiceResponseTest.failsToKeepRecordIfFunctionParsesResponseWithFormat` shows it.
+**Functions and Kafka decoders** had the same loss: the exception of a format counted as a declaration, whichever bytes it described. The exception now carries the refused array, and
+declares the record invalid only if the step's input has an array or string with that content. `RecordContent` searches it, only after a failure. Up to 256 bytes of framing may be missing, if they are the minor part.
 
-**Tests.** `ServiceResponseTest.keepsRecordIfNestedFormatRefusesResponse` and `keepsRecordIfResponseCannotBeBound`. The Avro change has no test of its own.
+| Rejected | Why |
+|---|---|
+| No format error in a function or decoder counts | `decodeRecords(record -> FORMAT.fromBytes(record.value()))` is documented, and would restart at each invalid record. |
+| Compare the arrays' identity | `fromJson`, `copyOfRange` and the copies that protect a dead letter's input all make new arrays. |
+| Accept any substring | An empty response, or `503`, occurs in valid records. |
 
-**Cost.** It needs complete stack traces; see [watermarks-1](watermarks-1-deep-invalid-json.md). A deserializer that parses part of the record with a nested format must declare that error.
+**Tests.** `ServiceResponseTest.keepsRecordIfNestedFormatRefusesResponse` and `keepsRecordIfResponseCannotBeBound`; `discardsRecordOnlyIfFormatRefusesItsOwnBytes` there and in `DeadLetterTest`; `KafkaFormatsTest.rejectsUndecodableRecordButNotOneWhoseDecoderCannotReachAService`. The Avro change has no test of its own.
+
+**Cost.** It needs complete stack traces; see [watermarks-1](watermarks-1-deep-invalid-json.md). Code that parses a derived or minor part of the record with a format must declare that error, or the job restarts.

@@ -13,6 +13,7 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.serialization.VersionedSerializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -104,13 +105,12 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public T read(ByteReader reader) {
-        BinaryDecoder decoder = DecoderFactory.get()
-                .binaryDecoder(reader.getArray(), reader.getPosition(), reader.getRemainingBytes(), null);
+        BinaryDecoder decoder = createBinaryDecoder(reader);
         T record = readRecord(reader);
         try {
             StringCheck.checkValue(writerSchema, decoder);
         } catch (IOException exception) {
-            throw createReadError(exception);
+            throw createReadError(exception, reader);
         }
         return record;
     }
@@ -126,14 +126,15 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
                 return record;
             }
         } catch (IOException | RuntimeException exception) {
-            if (hasCustomConversion() && !InvalidRecordException.isDeclaredByCallback(exception)) {
-                checkEncoding(DecoderFactory.get().binaryDecoder(reader.getArray(), offset, length, null));
+            if (hasCustomConversion() && !InvalidRecordException.isDeclaredBy(exception)) {
+                checkEncoding(new ByteReader(reader.getArray(), offset, length));
                 throw createConversionError(exception);
             }
-            throw createReadError(exception);
+            throw createReadError(exception, reader);
         }
         throw MalformedBytesException.createForFormat(
-                "bytes follow the end of a %s record".formatted(schema.getFullName()));
+                        "bytes follow the end of a %s record".formatted(schema.getFullName()))
+                .attachInput(reader.getArray());
     }
 
     /** The job's own conversion of a logical type may call a service, for example to decrypt a field. */
@@ -143,12 +144,18 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
                         !AVRO_CONVERSIONS.contains(conversion.getClass().getNestHost()));
     }
 
+    private static BinaryDecoder createBinaryDecoder(ByteReader reader) {
+        return DecoderFactory.get()
+                .binaryDecoder(reader.getArray(), reader.getPosition(), reader.getRemainingBytes(), null);
+    }
+
     /** Parses a record without any conversion. */
-    private void checkEncoding(BinaryDecoder decoder) {
+    private void checkEncoding(ByteReader reader) {
+        BinaryDecoder decoder = createBinaryDecoder(reader);
         try {
             new GenericDatumReader<>(writerSchema, writerSchema, new GenericData()).read(null, decoder);
         } catch (IOException | RuntimeException exception) {
-            throw createReadError(exception);
+            throw createReadError(exception, reader);
         }
     }
 
@@ -171,7 +178,7 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
         try {
             return datumReader.read(null, DecoderFactory.get().jsonDecoder(schema, json));
         } catch (IOException | RuntimeException exception) {
-            throw createReadError(exception);
+            throw createReadError(exception, new ByteReader(json.getBytes(StandardCharsets.UTF_8)));
         }
     }
 
@@ -226,8 +233,9 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
         return new CodecException("A conversion of schema=%s failed".formatted(schema.getFullName()), cause);
     }
 
-    private MalformedBytesException createReadError(Exception cause) {
-        return MalformedBytesException.createForFormat(describeError(cause), cause);
+    private MalformedBytesException createReadError(Exception cause, ByteReader reader) {
+        return MalformedBytesException.createForFormat(describeError(cause), cause)
+                .attachInput(reader.getArray());
     }
 
     private String describeError(Exception cause) {

@@ -21,7 +21,7 @@ final class ApplicationFailures {
      * @param inputParser the parser of the value's bytes, or null during a write
      */
     static @Nullable Exception findFailure(Exception exception, @Nullable JsonParser inputParser) {
-        if (InvalidRecordException.isDeclaredByCallback(exception)) {
+        if (InvalidRecordException.isDeclaredBy(exception)) {
             return null;
         }
         boolean isFromFormat = exception instanceof JsonProcessingException && !mayPassThroughApplication(exception);

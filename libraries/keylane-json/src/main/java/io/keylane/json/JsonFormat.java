@@ -173,7 +173,11 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public T read(ByteReader reader) {
-        return readsStoredKeys ? readValue(storedReader, reader) : readInput(reader);
+        try {
+            return readsStoredKeys ? readValue(storedReader, reader) : readInput(reader);
+        } catch (MalformedBytesException exception) {
+            throw exception.attachInput(reader.getArray());
+        }
     }
 
     private T readInput(ByteReader reader) {
@@ -326,7 +330,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
             } catch (MalformedBytesException | CodecException | IllegalArgumentException | IOException alsoRefused) {
                 // The first cause is the more precise one.
             }
-            throw refusal;
+            throw refusal instanceof MalformedBytesException malformed ? malformed.attachInput(bytes) : refusal;
         }
     }
 

@@ -82,7 +82,8 @@ public final class LineBlock<T> {
         if (failure != null) {
             throw failure;
         } else if (value == null) {
-            throw MalformedBytesException.createForFormat(String.valueOf(errorsByIndex.get(index)));
+            throw MalformedBytesException.createForFormat(String.valueOf(errorsByIndex.get(index)))
+                    .attachInput(getLineText(index).getBytes(StandardCharsets.UTF_8));
         }
         return value;
     }

@@ -2,7 +2,6 @@ package io.keylane.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchException;
 
@@ -21,9 +20,12 @@ import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
-import io.keylane.testsupport.KnownIssue;
+import io.keylane.json.stream.JsonNames;
+import io.keylane.json.stream.JsonReader;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,22 +167,38 @@ class ServiceResponseTest {
     void keepsRecordIfNestedFormatRefusesResponse() {
         var policy = new DeadLetterPolicy(new SideOutput<>("letters"), exception -> false);
 
-        assertThatThrownBy(() -> FORMAT.fromBytes("{\"sharedMapper\":\"format\"}".getBytes(UTF_8)))
-                .matches(exception -> !policy.acceptsException((Exception) exception));
-        assertThatThrownBy(() -> FORMAT.fromBytes("{\"sharedMapper\":\"declared\"}".getBytes(UTF_8)))
-                .matches(exception -> policy.acceptsException((Exception) exception));
+        for (String binding : List.of("format", "declared")) {
+            byte[] json = "{\"sharedMapper\":\"%s\"}".formatted(binding).getBytes(UTF_8);
+
+            assertThat(policy.acceptsException(catchException(() -> FORMAT.fromBytes(json)), () -> json))
+                    .isEqualTo(binding.equals("declared"));
+        }
     }
 
-    @KnownIssue("listed-12: a function may pass either the record's own bytes or a service's response to a format.")
-    @Test
-    void failsToKeepRecordIfFunctionParsesResponseWithFormat() {
+    @ParameterizedTest
+    @ValueSource(strings = {"<html>503</html>", "503", "", "null", "{\"id\":"})
+    void discardsRecordOnlyIfFormatRefusesItsOwnBytes(String text) {
+        record Envelope(List<Object> payloads) {}
         var policy = new DeadLetterPolicy(new SideOutput<>("letters"), exception -> false);
-        Exception failure =
-                catchException(() -> JsonFormat.forClass(Schema.class).fromJson("<html>503</html>"));
-        boolean isDeadLetter = policy.acceptsException(failure);
+        JsonFormat<Schema> format = JsonFormat.forClass(Schema.class);
+        byte[] bytes = text.getBytes(UTF_8);
+        List<ThrowingCallable> calls = List.of(() -> format.fromJson(text), () -> format.fromBytes(bytes), () -> {
+            var reader = new JsonReader();
+            reader.beginDocument(bytes);
+            reader.hasNextField();
+            reader.readFieldName(JsonNames.forNames("id"));
+            reader.skipValue();
+        });
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(isDeadLetter).isFalse());
+        for (ThrowingCallable call : calls) {
+            Exception failure = catchException(call);
+
+            assertThat(policy.acceptsException(failure, () -> "{\"id\":503,\"note\":null}"))
+                    .isFalse();
+            assertThat(policy.acceptsException(failure, () -> text)).isTrue();
+            assertThat(policy.acceptsException(failure, () -> new Envelope(List.of(1, bytes.clone()))))
+                    .isTrue();
+        }
     }
 
     @ParameterizedTest

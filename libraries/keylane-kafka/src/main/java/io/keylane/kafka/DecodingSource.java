@@ -12,6 +12,7 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.CodecException;
+import io.keylane.api.serialization.MalformedBytesException;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -82,7 +83,19 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     }
 
     /** A decoder may change its input, for example decrypt it in place, and a dead letter must have the original. */
-    static ConsumerRecord<byte[], byte[]> copyRecord(ConsumerRecord<byte[], byte[]> record) {
+    static <T> @Nullable T decodeCopy(KafkaDecoder<T> decoder, ConsumerRecord<byte[], byte[]> record) {
+        ConsumerRecord<byte[], byte[]> copy = copyRecord(record);
+        try {
+            return decoder.decodeRecord(copy);
+        } catch (MalformedBytesException exception) {
+            // The original lacks the refused bytes if the decoder has changed them.
+            throw exception.isFromFormat() && InvalidRecordException.isDeclaredBy(exception, () -> copy)
+                    ? new MalformedBytesException(String.valueOf(exception.getMessage()), exception)
+                    : exception;
+        }
+    }
+
+    private static ConsumerRecord<byte[], byte[]> copyRecord(ConsumerRecord<byte[], byte[]> record) {
         RecordHeaders headers = new RecordHeaders();
         record.headers().forEach(header -> headers.add(header.key(), copyBytes(header.value())));
         return new ConsumerRecord<>(
@@ -111,7 +124,7 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             try {
                 decoded = output.isSkipped(partition, offset) ? null : decoder.decodeRecord(record);
             } catch (Exception exception) {
-                RuntimeException failure = InvalidRecordException.isDeclaredBy(exception)
+                RuntimeException failure = InvalidRecordException.isDeclaredBy(exception, () -> record)
                         ? new ConnectorException(describeRecord(record) + exception.getMessage(), exception)
                         : new CodecException(describeRecord(record) + exception, exception);
                 output.rejectRecord(partition, offset, record, failure);

@@ -105,7 +105,7 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
                             "The format has thrown " + thrown.getClass().getName(), thrown);
             if (currentFormat instanceof SerdeFormat
                     && thrown instanceof Exception
-                    && !InvalidRecordException.isDeclaredBy(exception)) {
+                    && !InvalidRecordException.isDeclaredBy(exception, () -> record)) {
                 // A schema registry may be unreachable. Other workers must not apply what this one ignores.
                 throw exception;
             }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 public interface KafkaDecoder<T> {
     /**
      * Returns null to skip {@code record}. An {@link InvalidRecordException} or {@link MalformedBytesException} becomes a
-     * dead letter if the job has them, and otherwise stops it. Any other exception restarts the job, since a registry may be
+     * dead letter if the job has them, and otherwise stops it. Any other exception, also a built-in format's about bytes that
+     * {@code record} does not contain, restarts the job, since a registry may be
      * at fault, unless the predicate of {@code withDeadLetters} accepts it.
      */
     @Nullable

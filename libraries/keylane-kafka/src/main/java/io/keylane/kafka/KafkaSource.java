@@ -237,7 +237,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     /** Returns a source of the results of {@code decoder}. */
     public <T> Source<T> decodeRecords(KafkaDecoder<T> decoder) {
-        return new DecodingSource<>(this, record -> decoder.decodeRecord(DecodingSource.copyRecord(record)));
+        return new DecodingSource<>(this, record -> DecodingSource.decodeCopy(decoder, record));
     }
 
     /** Returns why the input of a new job may include an addition without a boundary, or null. */

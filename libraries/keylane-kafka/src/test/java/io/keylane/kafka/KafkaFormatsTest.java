@@ -11,7 +11,9 @@ import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.function.InvalidRecordException;
+import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.UnattributedException;
+import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.CodecException;
@@ -20,8 +22,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
@@ -29,12 +33,13 @@ import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class KafkaFormatsTest extends BrokerFixture {
     private final List<Long> rejectedOffsets = new ArrayList<>();
     private final List<Object> rejectedInputs = new ArrayList<>();
-    private boolean acceptsRejections;
+    private @Nullable DeadLetterPolicy deadLetters;
 
     @Test
     void writesAndReadsValuesOfAFormatAndSkipsTombstones() throws Exception {
@@ -108,6 +113,46 @@ class KafkaFormatsTest extends BrokerFixture {
     }
 
     @Test
+    void rejectsUndecodableRecordButNotOneWhoseDecoderCannotReachAService() throws InterruptedException {
+        publishRecords(
+                KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING),
+                "#1234",
+                "#12345678");
+        deadLetters = new DeadLetterPolicy(new SideOutput<>("letters"), exception -> false);
+        List<KafkaDecoder<Long>> decoders = List.of(
+                record -> Serializers.LONG.read(new ByteReader(record.value(), 1, record.value().length - 1)),
+                record -> Serializers.LONG.fromBytes(Arrays.copyOfRange(record.value(), 1, record.value().length)),
+                record -> {
+                    Arrays.fill(record.value(), (byte) 0);
+                    return Serializers.LONG.read(new ByteReader(record.value(), 1, record.value().length - 1));
+                });
+        for (KafkaDecoder<Long> decoder : decoders) {
+            assertThat(readRecords(source.decodeRecords(decoder), 1)).hasSize(1);
+        }
+        assertThat(rejectedOffsets).containsExactly(0L, 0L, 0L);
+
+        List<Supplier<Long>> outages = List.of(
+                () -> Serializers.LONG.fromBytes("<html>".getBytes(UTF_8)),
+                () -> Serializers.LONG.fromBytes(new byte[0]),
+                () -> {
+                    throw new UncheckedIOException(new ConnectException("Injected"));
+                },
+                () -> {
+                    throw new SerializationException("Cannot fetch the schema", new IOException("Status 503"));
+                },
+                () -> {
+                    throw new SerializationException(
+                            "Cannot fetch the schema", new IllegalStateException("No registry"));
+                });
+        for (Supplier<Long> outage : outages) {
+            assertThatThrownBy(() ->
+                            readRecords(source.decodeRecords(record -> record.offset() == 0 ? outage.get() : 0L), 1))
+                    .isInstanceOf(CodecException.class);
+        }
+        assertThat(rejectedOffsets).hasSize(decoders.size());
+    }
+
+    @Test
     void locatesRecordWhoseDecoderThrowsAnError() {
         publishRecords(KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING), "a");
 
@@ -125,7 +170,7 @@ class KafkaFormatsTest extends BrokerFixture {
     void rejectsRecordWithoutChangesOfItsDecoder() throws InterruptedException {
         publishRecords(
                 KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING), "a", "b");
-        acceptsRejections = true;
+        deadLetters = new DeadLetterPolicy(new SideOutput<>("letters"), exception -> false);
 
         readRecords(
                 source.decodeRecords(record -> {
@@ -190,7 +235,7 @@ class KafkaFormatsTest extends BrokerFixture {
 
             @Override
             public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
-                if (!acceptsRejections) {
+                if (deadLetters == null || !deadLetters.acceptsRejection(failure, () -> input)) {
                     throw failure;
                 }
                 rejectedOffsets.add(offset);

@@ -62,7 +62,7 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
         try {
             return parser.parseFrom(reader.getArray(), reader.skipBytes(length), length);
         } catch (InvalidProtocolBufferException exception) {
-            throw createReadError(exception);
+            throw createReadError(exception, reader);
         }
     }
 
@@ -110,13 +110,14 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
             input.setRecursionLimit(Integer.MAX_VALUE);
             return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException exception) {
-            throw createReadError(exception);
+            throw createReadError(exception, reader);
         }
     }
 
-    private MalformedBytesException createReadError(InvalidProtocolBufferException cause) {
+    private MalformedBytesException createReadError(InvalidProtocolBufferException cause, ByteReader reader) {
         return MalformedBytesException.createForFormat(
-                "not a valid %s message: %s".formatted(descriptor.getFullName(), cause.getMessage()), cause);
+                        "not a valid %s message: %s".formatted(descriptor.getFullName(), cause.getMessage()), cause)
+                .attachInput(reader.getArray());
     }
 
     @Override

@@ -14,12 +14,16 @@ import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
 import io.keylane.testing.TestJob.Event;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,6 +98,35 @@ class DeadLetterTest {
         harness.addPartitionRecords("second", 2, List.of(new Event("a", 0), new Event("a", 1)));
 
         assertThat(harness.getOutput(String.class)).containsExactly("forward 2/1 InvalidRecordException");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true", "false, true"})
+    void discardsRecordOnlyIfFormatRefusesItsOwnBytes(boolean isKeyed, boolean parsesResponse) {
+        Function<Event, Event> parser = event -> {
+            String text = parsesResponse ? "<html>" : event.key();
+            return new Event("parsed", Serializers.LONG.fromBytes(text.getBytes(StandardCharsets.UTF_8)));
+        };
+        JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
+                    DataStream<Event> events = readEvents(graph, "events");
+                    writeLetters(
+                            isKeyed
+                                    ? keyEvents(events).withDeadLetters(DEAD).process("parse", new Forwarder(parser))
+                                    : events.map(parser::apply).withDeadLetters(DEAD));
+                }))
+                .start();
+
+        harness.addRecords("events", new Event("a", 1));
+
+        if (parsesResponse) {
+            assertThatThrownBy(() -> harness.getOutput(String.class))
+                    .hasRootCauseInstanceOf(MalformedBytesException.class);
+        } else {
+            assertThat(harness.getOutput(String.class))
+                    .singleElement()
+                    .asString()
+                    .endsWith("0/0 MalformedBytesException");
+        }
     }
 
     @Test
@@ -246,7 +279,11 @@ class DeadLetterTest {
         stream.getSideOutput(DEAD).map(DeadLetterTest::describeLetter).writeTo(Placeholders.createSink());
     }
 
-    private static final class Forwarder implements KeyedFunction<String, Event, Event> {
+    private record Forwarder(Function<Event, Event> mapper) implements KeyedFunction<String, Event, Event> {
+        Forwarder() {
+            this(event -> event);
+        }
+
         @Override
         public List<State<?>> getStates() {
             return List.of();
@@ -254,7 +291,7 @@ class DeadLetterTest {
 
         @Override
         public Callback<Event> processRecord(String key, Event event, StateReader reader) {
-            return context -> context.emit(event);
+            return context -> context.emit(mapper.apply(event));
         }
     }
 

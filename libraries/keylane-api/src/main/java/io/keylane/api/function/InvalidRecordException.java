@@ -1,6 +1,7 @@
 package io.keylane.api.function;
 
 import io.keylane.api.serialization.MalformedBytesException;
+import java.util.function.Supplier;
 
 /** Declares that the running record or timer can never be processed, so that it may become a {@link DeadLetter}. */
 public class InvalidRecordException extends IllegalArgumentException {
@@ -14,18 +15,19 @@ public class InvalidRecordException extends IllegalArgumentException {
         super(message, cause);
     }
 
-    /** Returns whether {@code exception} itself has this class or is a {@link MalformedBytesException}. */
+    /** Returns whether {@code exception} itself has this class, or is a {@link MalformedBytesException} of the job's own code. */
     public static boolean isDeclaredBy(Throwable exception) {
-        return exception instanceof InvalidRecordException || exception instanceof MalformedBytesException;
+        return exception instanceof InvalidRecordException
+                || (exception instanceof MalformedBytesException malformed && !malformed.isFromFormat());
     }
 
     /**
-     * Like {@link #isDeclaredBy}, for job code that a format has called. That format has already parsed the record's bytes, so the error
-     * of a nested one may describe others, such as a service's response.
+     * Also accepts a built-in format's refusal of bytes that {@code record} contains. Any other bytes may be a service's response.
+     *
+     * @param record supplies the input of the step that has thrown {@code exception}
      */
-    public static boolean isDeclaredByCallback(Throwable exception) {
-        return exception instanceof MalformedBytesException malformed
-                ? !malformed.isFromFormat()
-                : isDeclaredBy(exception);
+    public static boolean isDeclaredBy(Throwable exception, Supplier<?> record) {
+        byte[] input = exception instanceof MalformedBytesException malformed ? malformed.getInput() : null;
+        return isDeclaredBy(exception) || (input != null && RecordContent.containsInput(record.get(), input));
     }
 }

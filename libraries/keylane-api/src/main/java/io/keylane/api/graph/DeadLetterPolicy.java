@@ -9,6 +9,7 @@ import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.CodecException;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Selects the exceptions that discard their record as a dead letter, which goes to {@code tag}. */
@@ -21,15 +22,15 @@ public record DeadLetterPolicy(SideOutput<DeadLetter> tag, Predicate<? super Exc
         Objects.requireNonNull(isInvalidRecord, "isInvalidRecord");
     }
 
-    /** Returns whether the {@code exception} of a step, or else the job's predicate, declares the record invalid. */
-    public boolean acceptsException(Exception exception) {
+    /** Returns whether the {@code exception} of a step, or else the job's predicate, declares the step's {@code input} invalid. */
+    public boolean acceptsException(Exception exception, Supplier<?> input) {
         Exception thrown = CodecException.unwrapException(exception);
-        return !isExcluded(thrown) && (InvalidRecordException.isDeclaredBy(thrown) || testPredicate(thrown));
+        return !isExcluded(thrown) && (InvalidRecordException.isDeclaredBy(thrown, input) || testPredicate(thrown));
     }
 
     /** A call of {@link SourceOutput#rejectRecord} is itself a declaration, unless it only relays a decoder's exception. */
-    public boolean acceptsRejection(Exception failure) {
-        return failure instanceof CodecException ? acceptsException(failure) : !isExcluded(failure);
+    public boolean acceptsRejection(Exception failure, Supplier<?> input) {
+        return failure instanceof CodecException ? acceptsException(failure, input) : !isExcluded(failure);
     }
 
     private boolean testPredicate(Exception exception) {

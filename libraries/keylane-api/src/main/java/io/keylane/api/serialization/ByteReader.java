@@ -68,8 +68,7 @@ public final class ByteReader {
                 return value;
             }
         }
-        throw MalformedBytesException.createForFormat(
-                "Variable-width number is longer than 10 bytes at position=" + position);
+        throw createError("Variable-width number is longer than 10 bytes at position=" + position);
     }
 
     /** Reads an unsigned variable-width number that must fit a non-negative int. */
@@ -86,8 +85,7 @@ public final class ByteReader {
     private int readLargeVarInt() {
         long value = readVarLong();
         if (value >>> 31 != 0) {
-            throw MalformedBytesException.createForFormat(
-                    "Expected a non-negative 32-bit number before position=" + position);
+            throw createError("Expected a non-negative 32-bit number before position=" + position);
         }
         return (int) value;
     }
@@ -136,7 +134,7 @@ public final class ByteReader {
         if (text.indexOf('\uFFFD') >= 0) {
             byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
             if (!Arrays.equals(encoded, 0, encoded.length, array, start, start + length)) {
-                throw MalformedBytesException.createForFormat("the bytes are not valid UTF-8");
+                throw createError("the bytes are not valid UTF-8");
             }
         }
         return text;
@@ -152,9 +150,12 @@ public final class ByteReader {
         return offset;
     }
 
+    private MalformedBytesException createError(String message) {
+        return MalformedBytesException.createForFormat(message).attachInput(array);
+    }
+
     private MalformedBytesException createRangeException(int length) {
-        return MalformedBytesException.createForFormat(
-                "Cannot read length=%d bytes: remainingBytes=%d".formatted(length, getRemainingBytes()));
+        return createError("Cannot read length=%d bytes: remainingBytes=%d".formatted(length, getRemainingBytes()));
     }
 
     public int getRemainingBytes() {

@@ -10,14 +10,7 @@ public final class CodecException extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
     public CodecException(String message, Exception cause) {
-        super(message, wrapFormatError(unwrapException(cause)));
-    }
-
-    /** The error of a nested format must not declare the record invalid once it is unwrapped. */
-    private static Exception wrapFormatError(Exception cause) {
-        return cause instanceof MalformedBytesException
-                ? new IllegalStateException("A nested format refused its input", cause)
-                : cause;
+        super(message, unwrapException(cause));
     }
 
     /** Returns the cause of a {@code CodecException}, and any other {@code exception} itself. */

@@ -55,7 +55,11 @@ final class RecordSerializer<T> implements Serializer<T> {
     @Override
     public T read(ByteReader reader) {
         int storedHeader = ValueEncoding.readHeader(reader);
-        return readComponents(storedHeader == header ? reader : convertComponents(storedHeader, reader));
+        try {
+            return readComponents(storedHeader == header ? reader : convertComponents(storedHeader, reader));
+        } catch (MalformedBytesException exception) {
+            throw exception.attachInput(reader.getArray());
+        }
     }
 
     @Override

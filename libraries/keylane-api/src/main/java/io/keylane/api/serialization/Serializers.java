@@ -99,9 +99,13 @@ public final class Serializers {
 
         @Override
         public T read(ByteReader reader) {
-            T value = decoder.apply(reader);
-            ValueEncoding.checkEnd(reader, format);
-            return value;
+            try {
+                T value = decoder.apply(reader);
+                ValueEncoding.checkEnd(reader, format);
+                return value;
+            } catch (MalformedBytesException exception) {
+                throw exception.attachInput(reader.getArray());
+            }
         }
 
         @Override

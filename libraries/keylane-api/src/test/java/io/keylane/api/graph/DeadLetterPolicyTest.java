@@ -18,14 +18,14 @@ class DeadLetterPolicyTest {
     void appliesPredicateToExceptionThatSourceRelays() {
         var invalidNumber = new CodecException("line 1", new CodecException("field 'a'", new NumberFormatException()));
 
-        assertThat(policy.acceptsRejection(invalidNumber)).isTrue();
-        assertThat(policy.acceptsRejection(new CodecException("line 1", new EOFException())))
+        assertThat(policy.acceptsRejection(invalidNumber, Object::new)).isTrue();
+        assertThat(policy.acceptsRejection(new CodecException("line 1", new EOFException()), Object::new))
                 .isFalse();
     }
 
     @Test
     void acceptsRecordThatSourceItselfRejects() {
-        assertThat(policy.acceptsRejection(new ConnectorException("line 1 is too long")))
+        assertThat(policy.acceptsRejection(new ConnectorException("line 1 is too long"), Object::new))
                 .isTrue();
     }
 
@@ -33,10 +33,12 @@ class DeadLetterPolicyTest {
     void keepsRecordThatIsDeclaredValidDespitePredicate() {
         var permissive = new DeadLetterPolicy(policy.tag(), exception -> true);
 
-        assertThat(permissive.acceptsException(new ConnectorUnavailableException("registry", new EOFException())))
+        assertThat(permissive.acceptsException(
+                        new ConnectorUnavailableException("registry", new EOFException()), Object::new))
                 .isFalse();
         assertThat(permissive.acceptsRejection(
-                        new ConnectorException("line 1", new UnattributedException(new StackOverflowError()))))
+                        new ConnectorException("line 1", new UnattributedException(new StackOverflowError())),
+                        Object::new))
                 .isFalse();
     }
 }

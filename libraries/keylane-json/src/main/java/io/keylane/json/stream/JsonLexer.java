@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +115,7 @@ final class JsonLexer {
         try {
             return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, position - start));
         } catch (CharacterCodingException exception) {
-            throw MalformedBytesException.createForFormat("The value is malformed UTF-8");
+            throw createError("The value is malformed UTF-8");
         }
     }
 
@@ -183,7 +184,11 @@ final class JsonLexer {
         }
     }
 
-    static MalformedBytesException createSyntaxError() {
-        return MalformedBytesException.createForFormat("The value is malformed JSON");
+    MalformedBytesException createError(String message) {
+        return MalformedBytesException.createForFormat(message).attachInput(Arrays.copyOf(bytes, length));
+    }
+
+    MalformedBytesException createSyntaxError() {
+        return createError("The value is malformed JSON");
     }
 }

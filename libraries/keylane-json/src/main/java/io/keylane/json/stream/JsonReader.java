@@ -51,7 +51,7 @@ public final class JsonReader {
         lexer.resetInput(bytes, offset, length);
         depth = 0;
         if (lexer.peekByte() != '{') {
-            throw MalformedBytesException.createForFormat(
+            throw lexer.createError(
                     (Words.readWord(lexer.bytes, 0) & 0xffffff) == BYTE_ORDER_MARK
                             ? "The value starts with a byte order mark, which JSON does not allow"
                             : "The value is not a JSON object");
@@ -183,7 +183,7 @@ public final class JsonReader {
             case 'n' -> lexer.skipLiteral("null");
             default -> {
                 if (!startsNumber(first)) {
-                    throw JsonLexer.createSyntaxError();
+                    throw lexer.createSyntaxError();
                 }
                 readLong(0);
             }
@@ -225,7 +225,7 @@ public final class JsonReader {
         if (--depth == 0 && lexer.position != lexer.length) {
             lexer.peekByte();
             if (lexer.position != lexer.length) {
-                throw MalformedBytesException.createForFormat("The value has content after the JSON object");
+                throw lexer.createError("The value has content after the JSON object");
             }
         }
     }
@@ -321,7 +321,7 @@ public final class JsonReader {
         return new String(lexer.bytes, start, lexer.position - start, ISO_8859_1);
     }
 
-    private static MalformedBytesException createLimitError(String cause) {
-        return MalformedBytesException.createForFormat("The value exceeds a JSON limit: " + cause);
+    private MalformedBytesException createLimitError(String cause) {
+        return lexer.createError("The value exceeds a JSON limit: " + cause);
     }
 }

@@ -265,7 +265,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         try {
             step.run();
         } catch (Exception exception) {
-            if (!acceptsDeadLetter(exception)) {
+            if (!acceptsDeadLetter(exception, deadLetterInput)) {
                 throw exception;
             }
             getWriteSet().output.truncate(outputBytes);
@@ -328,10 +328,10 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         }
     }
 
-    boolean acceptsDeadLetter(Exception exception) {
+    boolean acceptsDeadLetter(Exception exception, Supplier<Object> input) {
         Invocation invocation = getInvocation();
         DeadLetterPolicy policy = invocation.key.operator.operation.deadLetters();
-        return !invocation.isShadow && policy != null && policy.acceptsException(exception);
+        return !invocation.isShadow && policy != null && policy.acceptsException(exception, input);
     }
 
     void emitDeadLetter(Object input, Exception exception) {

@@ -99,7 +99,9 @@ final class FunctionRunner {
                     invocation.deferredWork.interceptCallback();
                 }
             } catch (Exception exception) {
-                if (!context.acceptsDeadLetter(exception)) {
+                if (!context.acceptsDeadLetter(
+                        exception,
+                        () -> Objects.requireNonNullElseGet(writeSet.deadLetterInput, invocation::readOriginalInput))) {
                     throw exception;
                 }
                 emitDeadLetter(invocation, writeSet, exception);

@@ -72,7 +72,7 @@ final class EventTimePreview {
             try {
                 runStep(node, record);
             } catch (RuntimeException exception) {
-                if (!InvalidRecordException.isDeclaredBy(exception)) {
+                if (!InvalidRecordException.isDeclaredBy(exception, () -> record)) {
                     throw exception;
                 }
                 watermark = formerWatermark;

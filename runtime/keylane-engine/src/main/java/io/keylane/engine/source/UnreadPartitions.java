@@ -139,7 +139,8 @@ final class UnreadPartitions implements SourceOutput<Object> {
     @Override
     public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
         if (!isSkipped(partition, offset)
-                && !InvalidRecordException.isDeclaredBy(Objects.requireNonNullElse(failure.getCause(), failure))) {
+                && !InvalidRecordException.isDeclaredBy(
+                        Objects.requireNonNullElse(failure.getCause(), failure), () -> input)) {
             throw failure;
         }
         advanceOffset(partition, offset + 1);

@@ -19,9 +19,9 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Turns the exceptions of decoders and stateless steps into dead letters, and counts the outcomes of the running record.
@@ -29,6 +29,10 @@ import java.util.function.Function;
  * <p>Thread ownership: the task's loop.
  */
 final class StepFailures {
+    private interface FailurePredicate {
+        boolean acceptsFailure(DeadLetterPolicy policy, Exception failure, Supplier<?> input);
+    }
+
     private final JobGraph graph;
     private final SourceDriver sources;
     private final OutboxTarget outboxTarget;
@@ -95,15 +99,15 @@ final class StepFailures {
     }
 
     private SourceDriver.RejectionHandler createHandler(
-            GraphNode node, DeadLetterScope scope, BiPredicate<DeadLetterPolicy, Exception> acceptsFailure) {
+            GraphNode node, DeadLetterScope scope, FailurePredicate predicate) {
         GraphNode receiver = scope.findReceiver(graph, node);
         if (receiver == null) {
             return (input, failure) -> false;
         }
         receivers.add(receiver);
         DeadLetterPolicy policy = Objects.requireNonNull(receiver.findDeadLetterPolicy());
-        return (input, failure) ->
-                acceptsFailure.test(policy, failure) && emitDeadLetter(receiver, node, input, failure);
+        return (input, failure) -> predicate.acceptsFailure(policy, failure, () -> input)
+                && emitDeadLetter(receiver, node, input, failure);
     }
 
     /** Must follow the creation of all steps, because a dead letter may pass through the step that causes it. */
