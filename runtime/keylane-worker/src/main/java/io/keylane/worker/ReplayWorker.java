@@ -57,6 +57,6 @@ public final class ReplayWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        mainLoop.execute(worker::close);
+        new WorkerShutdown(worker, mainLoop).closeTasks();
     }
 }

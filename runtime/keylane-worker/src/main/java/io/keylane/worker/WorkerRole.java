@@ -31,6 +31,8 @@ public final class WorkerRole implements NodeRole {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerRole.class);
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(500);
 
+    private volatile @Nullable WorkerShutdown shutdown;
+
     @Override
     public String getName() {
         return "worker";
@@ -63,10 +65,21 @@ public final class WorkerRole implements NodeRole {
         context.addReadinessCheck(() -> worker.isReady()
                 ? null
                 : "The worker is not admitted by a leading coordinator, does not hear it, or is leaving");
-        return () -> CompletableFuture.completedFuture(worker)
-                .thenComposeAsync(Worker::leaveJob, mainLoop)
-                .thenRunAsync(worker::close, mainLoop)
-                .join();
+        shutdown = new WorkerShutdown(worker, mainLoop);
+        return () -> {
+            CompletableFuture.completedFuture(worker)
+                    .thenComposeAsync(Worker::leaveJob, mainLoop)
+                    .join();
+            closeTasks();
+        };
+    }
+
+    /** Ends a started worker without a handover or a checkpoint, and waits until its functions have closed. */
+    public void closeTasks() {
+        WorkerShutdown started = shutdown;
+        if (started != null) {
+            started.closeTasks();
+        }
     }
 
     static PreparedJob prepareJob(Configuration configuration) {

@@ -61,6 +61,33 @@ class RunIT {
         runCommand("new", directory).requireFailure("is not empty");
     }
 
+    @Test
+    void closesFunctionsBeforeItExits() throws Exception {
+        Path marker = Files.createFile(directory.resolve("unclosed"));
+
+        runCommand(
+                        "run",
+                        Path.of(ThrowingJob.class
+                                .getProtectionDomain()
+                                .getCodeSource()
+                                .getLocation()
+                                .toURI()),
+                        List.of(
+                                "--job",
+                                "throwing",
+                                "--dir",
+                                directory.resolve("state"),
+                                "--tasks",
+                                1,
+                                "--base-port",
+                                basePort),
+                        "--",
+                        Files.createDirectory(directory.resolve("faults")))
+                .requireSuccess();
+
+        assertThat(marker).doesNotExist();
+    }
+
     private void interruptAfterNewOutput(int taskCount, Consumer<Process> interruption) throws Exception {
         long fileCount = countOutputFiles();
         Process process = Keylane.prepareCommand(createArguments(taskCount))

@@ -89,6 +89,16 @@ public final class ThrowingJob implements Job {
             return List.of();
         }
 
+        /** Deletes the file {@code unclosed} beside the directory, later than a process needs to exit. */
+        @Override
+        public void close() throws IOException, InterruptedException {
+            Path file = faults.directory().resolveSibling("unclosed");
+            if (Files.exists(file)) {
+                Thread.sleep(1000);
+                Files.delete(file);
+            }
+        }
+
         @Override
         public Callback<Long> processRecord(Long key, Long number, StateReader reader) {
             var call = new AsyncCall<Long, Long>(

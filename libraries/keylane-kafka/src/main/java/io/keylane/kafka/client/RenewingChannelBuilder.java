@@ -6,15 +6,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import javax.security.auth.login.LoginException;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.ChannelMetadataRegistry;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +28,9 @@ import org.slf4j.LoggerFactory;
  */
 final class RenewingChannelBuilder implements ChannelBuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(RenewingChannelBuilder.class);
+
+    /** These log in at a server other than the brokers. */
+    private static final Set<String> REMOTE_LOGIN_MECHANISMS = Set.of("OAUTHBEARER", SaslConfigs.GSSAPI_MECHANISM);
 
     private final ClientConfig config;
     private final ClusterContext context;
@@ -83,8 +90,19 @@ final class RenewingChannelBuilder implements ChannelBuilder {
             openBuilders.add(opened);
             return opened;
         } catch (RuntimeException | LinkageError exception) {
+            String mechanism = settings.getString(SaslConfigs.SASL_MECHANISM);
+            if (REMOTE_LOGIN_MECHANISMS.contains(mechanism) && hasLoginFailure(exception)) {
+                // The login modules keep no cause, so an outage of the server equals its refusal.
+                throw new NetworkException(
+                        "The %s login has failed; its token endpoint or KDC is unavailable, or refuses the credentials"
+                                .formatted(mechanism));
+            }
             throw new KafkaException("Cannot apply the security settings", exception);
         }
+    }
+
+    private static boolean hasLoginFailure(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof LoginException || hasLoginFailure(failure.getCause()));
     }
 
     private void closeUnusedBuilders() {

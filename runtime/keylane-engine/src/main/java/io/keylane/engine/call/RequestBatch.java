@@ -45,20 +45,26 @@ final class RequestBatch<Q, R> implements ResultListener<List<R>> {
         return batching.function().apply(Collections.unmodifiableList(requests));
     }
 
+    /** {@code responses} may be a view whose methods run the job's code. An element that throws fails only its own request. */
     @Override
     public void handleResult(@Nullable List<R> responses, @Nullable Throwable failure) {
-        if (responses == null) {
-            listeners.forEach(listener -> listener.handleResult(null, failure));
-        } else if (responses.size() != requests.size()) {
-            handleResult(
-                    null,
-                    new IllegalStateException("The batch has responseCount=%d, expected requestCount=%d"
-                            .formatted(responses.size(), requests.size())));
-        } else {
-            int index = 0;
-            for (R response : responses) {
-                listeners.get(index++).handleResult(response, null);
+        for (int index = 0; index < listeners.size(); index++) {
+            R response = null;
+            Throwable responseFailure = failure;
+            try {
+                response = responses == null ? null : readResponse(responses, index);
+            } catch (Throwable thrown) {
+                responseFailure = thrown;
             }
+            listeners.get(index).handleResult(response, responseFailure);
         }
+    }
+
+    private R readResponse(List<R> responses, int index) {
+        if (responses.size() != requests.size()) {
+            throw new IllegalStateException("The batch has responseCount=%d, expected requestCount=%d"
+                    .formatted(responses.size(), requests.size()));
+        }
+        return responses.get(index);
     }
 }

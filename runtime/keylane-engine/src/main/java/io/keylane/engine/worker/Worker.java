@@ -43,6 +43,7 @@ public final class Worker implements MessageHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(45);
+    private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(5);
 
     private final WorkerContext context;
     private final Transport transport;
@@ -212,6 +213,28 @@ public final class Worker implements MessageHandler {
                 discoveryLoop.shutDown();
             }
         }
+    }
+
+    /** Like {@link #close}. The result completes on the main loop when the functions and readers of all tasks have closed. */
+    public CompletableFuture<Void> closeAndAwaitTasks() {
+        close();
+        CompletableFuture<Void> closing = new CompletableFuture<>();
+        completeAfterTasks(closing);
+        return closing;
+    }
+
+    private void completeAfterTasks(CompletableFuture<Void> closing) {
+        if (hasClosingTask()) {
+            context.environment()
+                    .getMainLoop()
+                    .schedule(CLOSE_POLL_INTERVAL.toNanos(), () -> completeAfterTasks(closing));
+        } else {
+            closing.complete(null);
+        }
+    }
+
+    private boolean hasClosingTask() {
+        return closingTaskCount > 0 || (guest != null && guest.hasClosingTask());
     }
 
     @Override
@@ -472,8 +495,7 @@ public final class Worker implements MessageHandler {
 
     /** No thread can be ended from outside, and no later attempt starts before the tasks have closed. */
     private void exitIfTaskIsBlocked() {
-        boolean isClosing = closingTaskCount > 0 || (guest != null && guest.hasClosingTask());
-        closingNanos = isClosing ? closingNanos + context.settings().reportIntervalNanos() : 0;
+        closingNanos = hasClosingTask() ? closingNanos + context.settings().reportIntervalNanos() : 0;
         if (closingNanos >= CLOSE_TIMEOUT.toNanos()) {
             close();
             onRefusal.accept(

@@ -9,8 +9,10 @@ import io.keylane.engine.keyed.RedactedException;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.NodeProcess;
+import io.keylane.node.NodeRole;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
+import io.keylane.worker.WorkerRole;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 
 /**
@@ -47,6 +50,7 @@ public final class EmbeddedCluster {
 
     private final LocalCluster cluster;
     private final ClusterDirectory directory;
+    private final List<WorkerRole> workerRoles = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Throwable> nodeFailure = new CompletableFuture<>();
 
     public EmbeddedCluster(Installation installation, Path directory) {
@@ -56,7 +60,7 @@ public final class EmbeddedCluster {
 
     /**
      * Returns when the job has finished or stopped. A signal stops the job with a last checkpoint. The process must
-     * exit afterwards: the nodes are left running, and recover from that exit as from any crash.
+     * exit afterwards: the other nodes are left running, and recover from that exit as from any crash.
      *
      * @throws StartupException if the job or a node fails
      */
@@ -70,13 +74,32 @@ public final class EmbeddedCluster {
         startNodes(manifest);
         ClusterClient client = cluster.createClient(cluster.getJobName(cluster.findWorker(null)));
         RunMonitor monitor = new RunMonitor(client, directory.getRoot(), logFile, nodeFailure);
-        try (var stop = new ExitAction(() -> monitor.stopJob(STOP_TIMEOUT))) {
+        try (var stop = new ExitAction(() -> {
+            monitor.stopJob(STOP_TIMEOUT);
+            closeTasks();
+        })) {
             try {
                 monitor.waitForEnd();
             } finally {
                 stop.cancelAction();
+                closeTasks();
             }
         }
+    }
+
+    /** After a node's failure, its loops may no longer run. */
+    private void closeTasks() {
+        if (!nodeFailure.isDone()) {
+            workerRoles.forEach(WorkerRole::closeTasks);
+        }
+    }
+
+    private NodeProcess startNode(LocalNode node) {
+        NodeRole role = node.role().createNodeRole();
+        if (role instanceof WorkerRole workerRole) {
+            workerRoles.add(workerRole);
+        }
+        return NodeProcess.startEmbedded(role, cluster.loadConfiguration(node), this::recordFailure);
     }
 
     private ClusterManifest claimDirectory(ClusterSpec spec, Path logFile) throws IOException {
@@ -103,10 +126,7 @@ public final class EmbeddedCluster {
 
     private void startNodes(ClusterManifest manifest) {
         List<CompletableFuture<NodeProcess>> starts = manifest.nodes().stream()
-                .map(node -> CompletableFuture.supplyAsync(
-                        () -> NodeProcess.startEmbedded(
-                                node.role().createNodeRole(), cluster.loadConfiguration(node), this::recordFailure),
-                        NEW_THREAD))
+                .map(node -> CompletableFuture.supplyAsync(() -> startNode(node), NEW_THREAD))
                 .toList();
         Polling.waitUntil(Duration.ofDays(1), () -> {
             manifest.nodes().forEach(StartupMonitor::requireConnectors);
