@@ -78,4 +78,16 @@
       <artifactId>keylane-test-support</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${keylane.parallelism}</forkCount>
+          <argLine>-Xmx6g</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
