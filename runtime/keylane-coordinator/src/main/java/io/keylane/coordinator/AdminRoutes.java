@@ -118,7 +118,8 @@ final class AdminRoutes {
                         query.get("job"),
                         query.getOrDefault("source", ""),
                         parseNumber(query, "partition", Integer::parseInt),
-                        parseNumber(query, "offset", Long::parseLong)))));
+                        parseNumber(query, "offset", Long::parseLong),
+                        query.getOrDefault("log_version", "")))));
         addConfirmedRoute("POST", "/stop", query -> {
             // A stop that outlived its command would end the job later, with nobody to resume it.
             Duration timeout = query.containsKey("timeout_millis")

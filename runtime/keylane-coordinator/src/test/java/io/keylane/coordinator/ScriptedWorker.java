@@ -263,6 +263,7 @@ final class ScriptedWorker implements MessageHandler {
                         .toArray(),
                 EpochSummary.EMPTY,
                 new int[0],
-                new long[0]);
+                new long[0],
+                List.of());
     }
 }

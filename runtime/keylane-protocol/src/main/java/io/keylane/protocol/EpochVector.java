@@ -8,11 +8,27 @@ import java.util.stream.IntStream;
  *
  * @param keyGroupWorkers the worker of each key group
  * @param logShards for each worker, the shards whose outboxes hold its exchange log
- * @param exchangeFingerprint only workers that have registered it can read that log
+ * @param exchangeFingerprint that of the workers that have written the log
+ * @param sourceNames in the order of the log's source indexes; empty before release 0.5.0
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 public record EpochVector(
-        List<WorkerEpoch> workers, int[] keyGroupWorkers, List<int[]> logShards, String exchangeFingerprint) {
+        List<WorkerEpoch> workers,
+        int[] keyGroupWorkers,
+        List<int[]> logShards,
+        String exchangeFingerprint,
+        List<String> sourceNames) {
+    /** Returns the fingerprint of a job, from the hashes of its graph's shape and of the complete formats of its keys and records. */
+    public static String joinFingerprint(String shapeHash, String formatHash) {
+        return shapeHash + ":" + formatHash;
+    }
+
+    /** Returns whether a worker with {@code workerFingerprint} can decode the log. Releases before 0.5.0 stored only the shape's hash. */
+    public boolean isReadableWith(String workerFingerprint) {
+        return workerFingerprint.equals(exchangeFingerprint)
+                || workerFingerprint.startsWith(joinFingerprint(exchangeFingerprint, ""));
+    }
+
     public long getWorkerEpoch(int workerIndex) {
         return workers.get(workerIndex).epoch();
     }

@@ -6,6 +6,10 @@ public record SkippedRecord(String source, int partition, long offset, long epoc
         return source.equals(position.source()) && partition == position.partition();
     }
 
+    public boolean isCoveredBy(SourcePosition position) {
+        return isInPartition(position) && (position.hasEnded() || offset < position.offset());
+    }
+
     public String describeLocation() {
         return "source='%s', partition=%d, offset=%d".formatted(source, partition, offset);
     }

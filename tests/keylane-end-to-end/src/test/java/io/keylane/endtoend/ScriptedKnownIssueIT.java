@@ -20,16 +20,9 @@ class ScriptedKnownIssueIT {
     @KnownIssue("The README's known issues describe each id.")
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
-            elastic-1, elastic/logged_records_misread.py
-            elastic-3, elastic/replay_runs_other_version.py
-            elastic-5, elastic/skip_confirms_applied_record.py
             listed-7, listed/invalid_history_row_stops_job.py
             broadcast-7, broadcast/service_outage_stops_output.py
             erasure-9, erasure/erasure_of_crashed_job_waits.py
-            elastic-6, elastic/read_command_stops_job.py
-            elastic-4, elastic/skip_refused_after_heap_exhaustion.py
-            elastic-7, elastic/fatal_logged_record_blocks_commands.py
-            elastic-8, elastic/rolling_sink_stalls_recovery.py
             listed-8, listed/unassigned_worker_resumes_stopped_job.py
             gateway-15, gateway/lookup_names_unlisted_checkpoint.py
             elastic-9, elastic/lookup_names_declined_checkpoint.py

@@ -4,7 +4,9 @@ import io.keylane.api.DataStream;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.KeyedStream;
+import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorSettings;
@@ -16,6 +18,7 @@ import io.keylane.engine.model.EncodingSink;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.output.FakeDestination;
 import io.keylane.engine.worker.PreparedJob;
+import io.keylane.engine.worker.ReplayToolEnvironment;
 import io.keylane.engine.worker.Worker;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.NodeEndpoint;
@@ -76,6 +79,12 @@ final class CustomJobCluster implements Job {
     /** Replaces {@code function} with another operator. */
     @Nullable
     Function<KeyedStream<String, Event>, DataStream<String>> operatorFactory;
+
+    /** Precedes the keyed operator. */
+    @Nullable
+    FlatMapFunction<Event, Event> inputFunction;
+
+    Serializer<Event> recordSerializer = Serializers.forRecord(Event.class);
 
     private final StorageSettings storage;
     private final CoordinatorSettings.Checkpoints checkpoints;
@@ -148,8 +157,8 @@ final class CustomJobCluster implements Job {
     }
 
     private void addOperator(String name, DataStream<Event> events) {
-        KeyedStream<String, Event> keyed =
-                events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class));
+        KeyedStream<String, Event> keyed = (inputFunction == null ? events : events.flatMap(inputFunction))
+                .keyBy(Event::key, Serializers.STRING, recordSerializer);
         DataStream<String> results =
                 operatorFactory == null ? keyed.process(name, function) : operatorFactory.apply(keyed);
         if (chainedFunction != null) {
@@ -173,6 +182,21 @@ final class CustomJobCluster implements Job {
         PreparedJob job = PreparedJob.prepareJob(this, List.of(arguments), 2);
         node.getMainLoop().execute(new Worker(node, COORDINATORS, job, settings, meters, refusals::add)::start);
         return meters;
+    }
+
+    /** Starts a command that replays the exchange log. */
+    SimulatedNode startReplayTool(WorkerSettings settings, String... arguments) {
+        SimulatedNode node = simulation.startNode("replay-tool");
+        PreparedJob job = PreparedJob.prepareJob(this, List.of(arguments), 1);
+        node.getMainLoop()
+                .execute(new Worker(
+                        new ReplayToolEnvironment(node),
+                        COORDINATORS,
+                        job,
+                        settings,
+                        new SimpleMeterRegistry(),
+                        refusals::add)::start);
+        return node;
     }
 
     Leader getLeader() {

@@ -2,6 +2,7 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.protocol.message.ControlMessage;
@@ -13,6 +14,7 @@ import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.TestCluster;
 import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,7 @@ class LocalRecoveryScenarioTest extends Scenario {
     @Test
     void restartsAllWorkersIfAlignedEpochHasUncommittedRecords() {
         // The workers align their epochs, as the admission token does, without the leader's knowledge.
+        cluster.getChecker().getRestarts().recordAlignedEpoch(firstAttempt, Long.MAX_VALUE);
         cluster.getNetwork()
                 .addInterceptor((senderName, receiverName, message) ->
                         message instanceof WorkerDirective directive && directive.attempt() == firstAttempt
@@ -159,6 +162,24 @@ class LocalRecoveryScenarioTest extends Scenario {
         assertThat(cluster.getJobRecord().attempt().workers()).hasSize(2);
     }
 
+    @Test
+    void limitsOpenEpochsOfLaggingGuest() {
+        getWorker(3).retire();
+        runWithInput(Duration.ofSeconds(2));
+        String hostName =
+                cluster.getJobRecord().attempt().workers().get(3).endpoint().name();
+        var openCounts = new LongSummaryStatistics();
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (message instanceof WorkerDirective directive && receiverName.equals(hostName)) {
+                openCounts.accept(directive.triggeredEpoch() - directive.getCommittedEpoch(3));
+            }
+            return message instanceof ControlMessage.GuestReport ? null : message;
+        });
+        runWithInput(Duration.ofMillis(1800));
+
+        assertThat(openCounts.getMax()).isEqualTo(2L * CoordinatorSettings.Checkpoints.DEFAULTS.maxInProgressCount());
+    }
+
     /** The worker keeps reading, sending and staging. */
     private void withholdReportsOfLastWorker() {
         cluster.getNetwork()
@@ -206,6 +227,7 @@ class LocalRecoveryScenarioTest extends Scenario {
                 directive.isReplaying(),
                 directive.keepsTasks(),
                 directive.holdsReplay(),
-                directive.sourceWatermarks());
+                directive.sourceWatermarks(),
+                directive.permitsSecondPass());
     }
 }

@@ -1,17 +1,26 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.RollingPolicy;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.engine.replay.UnappliedRecordReader;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
@@ -20,21 +29,29 @@ import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.editor.StateEditor;
+import io.keylane.transfer.editor.ToolReaders;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that fail their operator after a checkpoint has covered their offsets. */
 class LoggedRecordScenarioTest {
     private static final WorkerSettings SETTINGS = WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24));
+
+    private static final List<String> WORKER_NAMES = List.of("worker-0", "worker-1");
 
     private record Echo(BooleanSupplier failsOnPoison) implements KeyedFunction<String, Event, String> {
         @Override
@@ -48,13 +65,18 @@ class LoggedRecordScenarioTest {
                 if (event.text().equals("poison") && failsOnPoison.getAsBoolean()) {
                     throw new ArithmeticException("Injected");
                 }
+                if (event.text().equals("fatal")) {
+                    throw new ConnectorException("Injected");
+                }
                 context.emit(event.text());
             };
         }
     }
 
+    private boolean isPoisonFailing = true;
+
     private final CustomJobCluster cluster = new CustomJobCluster(
-            new Echo(() -> true),
+            new Echo(() -> isPoisonFailing),
             1,
             StorageSettings.DEFAULT,
             CoordinatorSettings.Checkpoints.DEFAULTS.withMode(CheckpointMode.ELASTIC));
@@ -208,22 +230,268 @@ class LoggedRecordScenarioTest {
                 .containsExactly("1 skipped record in 'input', the last at partition=0, offset=2");
     }
 
+    @Test
+    void refusesOtherValueFormatOfRecordsUntilLogIsReplayed() {
+        crashWithLoggedRecord();
+        cluster.recordSerializer = new OtherValueFormat(cluster.recordSerializer);
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.refusals).singleElement().asString().contains("record formats");
+    }
+
+    @Test
+    void refusesCommandOfOtherVersionAfterSkip() {
+        logPoisonRecord();
+        cluster.runUntil(() -> cluster.getJobRecord().isReplayBlocked());
+        crashWorkers();
+        assertThat(skipRecord(2, "")).isCompleted();
+        SimulatedNode tool = cluster.startReplayTool(SETTINGS, "other-version");
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.refusals).singleElement().asString().contains("differ from those of its last workers");
+
+        tool.crash();
+        cluster.startReplayTool(SETTINGS);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(getOutput()).containsExactly("first", "before", "after");
+    }
+
+    @Test
+    void refusesSkipOfRecordThatWasAppliedAfterItsFailure() {
+        logPoisonRecord();
+        isPoisonFailing = false;
+        cluster.runUntil(() -> getOutput().anyMatch("after"::equals));
+        cluster.input.appendRecord(0, new Event(key, 0, "later"));
+        cluster.runUntil(() -> cluster.getJobRecord().recoveryPoint().vector() != null);
+
+        assertThat(cluster.getJobRecord().lifecycle().failure().offset()).isEqualTo(2);
+
+        assertThatThrownBy(skipRecord(2, "")::join).hasMessageContaining("has processed that partition");
+    }
+
+    @Test
+    void skipsLoggedRecordWithoutFailureOnlyAtCurrentLogVersion() {
+        crashWithLoggedRecord();
+        assertThat(listUnappliedOffsets()).containsExactly(1L);
+        assertThat(skipRecord(1, "outdated")).isCompletedExceptionally();
+
+        assertThat(skipRecord(
+                        1, cluster.getLeader().describeCheckpoint(null).replay().computeVersion()))
+                .isCompleted();
+        cluster.input.appendRecord(0, new Event(key, 0, "after"));
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(getOutput()).containsExactlyInAnyOrder("first", "after");
+    }
+
+    @Test
+    void appliesLoggedRecordsOfOtherKeysWhileOneFails() {
+        String otherKey = streamKeys(true).skip(1).findFirst().orElseThrow();
+        cluster.input.appendRecord(0, new Event(key, 0, "before"));
+        cluster.input.appendRecord(0, new Event(key, 0, "poison"));
+        cluster.input.appendRecord(0, new Event(otherKey, 0, "other"));
+        cluster.input.appendRecord(0, new Event(key, 0, "after"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(getOutput()).containsExactlyInAnyOrder("first", "before", "other");
+        assertThat(listUnappliedOffsets()).containsExactly(2L, 4L);
+
+        isPoisonFailing = false;
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        assertThat(getOutput().filter(text -> !text.equals("other")))
+                .containsExactly("first", "before", "poison", "after");
+        assertThat(getOutput()).containsOnlyOnce("other");
+    }
+
+    /** Each round crashes a worker after one more commit of a replay that defers two keys. */
+    @ParameterizedTest(name = "commitCount={0}")
+    @ValueSource(ints = {1, 2, 3, 5})
+    void keepsOrderOfDeferredKeysThroughCrash(int commitCount) {
+        List<String> keys = streamKeys(true).limit(3).toList();
+        List<String> texts = IntStream.range(0, 600)
+                .mapToObj(index -> index == 30 || index == 301 ? "poison" : "text-" + index)
+                .toList();
+        IntStream.range(0, texts.size())
+                .forEach(index -> cluster.input.appendRecord(0, new Event(keys.get(index % 3), 0, texts.get(index))));
+        cluster.runUntil(() -> cluster.getJobRecord().isReplayBlocked());
+        isPoisonFailing = false;
+        for (int count = 0; count < commitCount; count++) {
+            CheckpointId commit = cluster.getJobRecord().getCompleted();
+            cluster.runUntil(() -> cluster.getJobRecord().getCompleted().isAfter(commit));
+        }
+        cluster.simulation.findRunningNode("worker-1").crash();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(getOutput().filter(text -> !text.equals("first"))).containsExactlyInAnyOrderElementsOf(texts);
+        for (int stream = 0; stream < 2; stream++) {
+            assertThat(cluster.destination.getRecords(stream).stream()
+                            .filter(text -> text.startsWith("text-"))
+                            .map(text -> Integer.parseInt(text.substring("text-".length())))
+                            .collect(Collectors.groupingBy(index -> index % 3))
+                            .values())
+                    .allSatisfy(indexes -> assertThat(indexes).isSorted());
+        }
+    }
+
+    @Test
+    void pinsStoredStateAfterCommandHasRepeatedFatalFailure() {
+        Stream.of("before", "fatal", "after").forEach(text -> cluster.input.appendRecord(0, new Event(key, 0, text)));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.startReplayTool(SETTINGS);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        CompletableFuture<PinnedCheckpoint> pin = cluster.getLeader().pinCheckpoint(null, true);
+        cluster.runUntil(pin::isDone);
+        assertThat(pin).isCompleted();
+        assertThat(cluster.getJobRecord().lifecycle()).isInstanceOf(Lifecycle.Failed.class);
+        skipPoisonRecord();
+    }
+
+    @Test
+    void resumesWithPausedWorkersAfterReplayByCommand() {
+        logRecord();
+        List<SimulatedNode> workers =
+                WORKER_NAMES.stream().map(cluster.simulation::findRunningNode).toList();
+        workers.forEach(worker -> worker.setPaused(true));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        SimulatedNode tool = cluster.startReplayTool(SETTINGS);
+        cluster.runUntil(() -> cluster.getJobRecord().lifecycle().needsNewWorker());
+        tool.crash();
+
+        workers.forEach(worker -> worker.setPaused(false));
+        cluster.input.appendRecord(0, new Event(key, 0, "after"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(getOutput()).containsExactlyInAnyOrder("first", "logged", "after");
+    }
+
+    @Test
+    void staysStoppedAfterReplayByCommand() {
+        logPoisonRecord();
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone);
+        isPoisonFailing = false;
+        cluster.startReplayTool(SETTINGS);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(getOutput()).containsExactlyInAnyOrder("first", "before", "poison", "after");
+        assertThat(cluster.getJobRecord().lifecycle()).isInstanceOf(Lifecycle.Stopped.class);
+    }
+
+    @Test
+    void completesCheckpointAfterReplayWithoutWaitingForRollingDelay() {
+        crashWithLoggedRecord();
+        cluster.destination.rollingPolicy = new RollingPolicy(16 << 20, Duration.ofSeconds(45));
+        cluster.input.appendRecord(0, new Event(key, 0, "after"));
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.countCommittedRecords()).isEqualTo(3);
+    }
+
+    @KnownIssue("known4-16: the workers commit the effects of one source record separately.")
+    @Test
+    void failsToRemoveCommittedEffectOfSkippedRecord() {
+        String localKey = streamKeys(false).findFirst().orElseThrow();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.inputFunction = (event, output) -> {
+            output.emit(event);
+            output.emit(new Event(localKey, 0, "copy of " + event.text()));
+        };
+        crashWorkers();
+        WORKER_NAMES.forEach(name -> cluster.startWorker(name, SETTINGS));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        cluster.input.appendRecord(0, new Event(key, 0, "before"));
+        cluster.commitInput();
+        cluster.input.appendRecord(0, new Event(key, 0, "poison"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(skipRecord(2, "")).isCompleted();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(getOutput()).doesNotContain("copy of poison"));
+    }
+
+    /** Has the short format of its delegate, as a JSON class with another time zone has. */
+    private record OtherValueFormat(Serializer<Event> delegate) implements Serializer<Event> {
+        @Override
+        public void write(Event value, ByteWriter writer) {
+            delegate.write(value, writer);
+        }
+
+        @Override
+        public Event read(ByteReader reader) {
+            return delegate.read(reader);
+        }
+
+        @Override
+        public Class<Event> getValueClass() {
+            return Event.class;
+        }
+
+        @Override
+        public String getFormat() {
+            return delegate.getFormat();
+        }
+
+        @Override
+        public String getValueFormat() {
+            return delegate.getValueFormat() + " in another time zone";
+        }
+    }
+
+    /** Runs until a checkpoint has logged one record at offset 1, which its receiver has yet to commit. */
+    private void logRecord() {
+        cluster.input.appendRecord(0, new Event(key, 0, "logged"));
+        cluster.commitInput();
+    }
+
+    private void crashWithLoggedRecord() {
+        logRecord();
+        crashWorkers();
+    }
+
+    private void crashWorkers() {
+        WORKER_NAMES.forEach(name -> cluster.simulation.findRunningNode(name).crash());
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    private CompletableFuture<SkippedRecord> skipRecord(long offset, String logVersion) {
+        CompletableFuture<SkippedRecord> response =
+                cluster.getLeader().skipRecord(null, "input", 0, offset, logVersion);
+        cluster.runUntil(response::isDone);
+        return response;
+    }
+
+    private List<Long> listUnappliedOffsets() {
+        PinnedCheckpoint checkpoint = cluster.getLeader().describeCheckpoint(null);
+        SimulatedNode node = cluster.simulation.startNode("log-reader");
+        List<Long> offsets = new ArrayList<>();
+        CompletableFuture<?> result = CompletableFuture.completedFuture(ToolReaders.openLogReader(node, checkpoint))
+                .thenComposeAsync(
+                        reader -> UnappliedRecordReader.readRecords(
+                                checkpoint.replay(), reader, record -> offsets.add(record.offset())),
+                        node.getMainLoop());
+        cluster.runUntil(result::isDone);
+        node.crash();
+        assertThat(result).isCompleted();
+        return offsets;
+    }
+
     private Stream<String> getOutput() {
         return Stream.of(0, 1).flatMap(stream -> cluster.destination.getRecords(stream).stream());
     }
 
     /** Returns a key of the worker that does not read the partition. Each worker has two tasks. */
     private String findRemoteKey() {
+        return streamKeys(true).findFirst().orElseThrow();
+    }
+
+    private Stream<String> streamKeys(boolean isRemote) {
         var attempt = cluster.getJobRecord().attempt();
         int[] owners = attempt.keyGroupOwners();
-        return IntStream.range(0, 100)
-                .mapToObj(index -> "key-" + index)
-                .filter(key -> {
-                    byte[] bytes = Serializers.STRING.toBytes(key);
-                    return owners[KeyGroups.hashKey(bytes, 0, bytes.length) % owners.length] / 2
-                            != attempt.partitions().get(0).task() / 2;
-                })
-                .findFirst()
-                .orElseThrow();
+        return IntStream.range(0, 100).mapToObj(index -> "key-" + index).filter(key -> {
+            byte[] bytes = Serializers.STRING.toBytes(key);
+            int task = owners[KeyGroups.hashKey(bytes, 0, bytes.length) % owners.length];
+            return isRemote == (task / 2 != attempt.partitions().get(0).task() / 2);
+        });
     }
 }

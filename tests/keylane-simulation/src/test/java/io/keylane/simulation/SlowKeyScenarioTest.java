@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.CallFuture;
@@ -8,13 +9,17 @@ import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.state.State;
+import io.keylane.coordinator.CheckpointMode;
+import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowKeyScenarioTest {
     private static final Duration CALL_TIME = Duration.ofMillis(200);
 
-    private final CustomJobCluster cluster = new CustomJobCluster(new CallingFunction(), 2, StorageSettings.DEFAULT);
+    private CustomJobCluster cluster = new CustomJobCluster(new CallingFunction(), 2, StorageSettings.DEFAULT);
     private Duration callTime = CALL_TIME;
 
     @ParameterizedTest(name = "workerCount={0} slowKey={1}")
@@ -75,6 +80,27 @@ class SlowKeyScenarioTest {
         }
 
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(2);
+    }
+
+    @KnownIssue(
+            "known4-15: a rollback cannot remove logged records, and no source runs before all of them are applied.")
+    @Test
+    void failsToReadInputDuringElasticReplayOfSlowKey() {
+        cluster = new CustomJobCluster(
+                new CallingFunction(),
+                2,
+                StorageSettings.DEFAULT,
+                CoordinatorSettings.Checkpoints.DEFAULTS.withMode(CheckpointMode.ELASTIC));
+        startWorkers(2);
+        appendRecords(cluster.input, 40_000, "fast");
+        appendRecords(cluster.input, 40_000, "slow");
+        cluster.runUntil(
+                () -> cluster.getJobRecord() != null && cluster.getJobRecord().isReplaying());
+        long committedCount = cluster.countCommittedRecords();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(cluster.countCommittedRecords()).isGreaterThan(committedCount));
     }
 
     /** A queue of up to 4 s is drained, and a longer one is rolled back. */

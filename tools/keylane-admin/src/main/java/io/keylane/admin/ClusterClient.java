@@ -169,11 +169,18 @@ public final class ClusterClient {
         });
     }
 
-    /** Returns when the coordinators have stored the decision. */
-    public SkippedRecord skipRecord(String source, int partition, long offset) {
+    /** Returns when the coordinators have stored the decision. {@code logVersion} is that of an exchange log that holds the record, or empty. */
+    public SkippedRecord skipRecord(String source, int partition, long offset, String logVersion) {
         Map<String, String> parameters = new HashMap<>(jobParameters);
-        parameters.putAll(
-                Map.of("source", source, "partition", Integer.toString(partition), "offset", Long.toString(offset)));
+        parameters.putAll(Map.of(
+                "source",
+                source,
+                "partition",
+                Integer.toString(partition),
+                "offset",
+                Long.toString(offset),
+                "log_version",
+                logVersion));
         return callLeader(leader -> client.postJson(leader.target(), "/skip", parameters, SkippedRecord.class));
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
  * @param isLogLost whether the job has gone further than these values say
  * @param discardedInstanceIds those of the cluster's last imports that were discarded
  * @param isUnaligned whether a pin or an edit needs a further checkpoint
+ * @param isReplayBlocked whether a logged record prevents that checkpoint
  */
 public record OutputResponse(
         String instanceId,
@@ -26,9 +27,10 @@ public record OutputResponse(
         boolean isImported,
         boolean isLogLost,
         List<String> discardedInstanceIds,
-        boolean isUnaligned) {
-    public static final OutputResponse NO_JOB =
-            new OutputResponse("", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of(), false, false, List.of(), false);
+        boolean isUnaligned,
+        boolean isReplayBlocked) {
+    public static final OutputResponse NO_JOB = new OutputResponse(
+            "", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of(), false, false, List.of(), false, false);
 
     public OutputResponse withDiscardedInstanceIds(List<String> instanceIds) {
         return new OutputResponse(
@@ -42,6 +44,7 @@ public record OutputResponse(
                 isImported,
                 isLogLost,
                 instanceIds,
-                isUnaligned);
+                isUnaligned,
+                isReplayBlocked);
     }
 }

@@ -123,7 +123,12 @@ final class AttemptScheduler {
         int failureCount = getRecentFailureCount(job) + 1;
         return new HaltJob(
                 failure.isFatal()
-                        ? new Lifecycle.Failed(failure, failureCount, listFormerWorkers(job))
+                        ? new Lifecycle.Failed(
+                                failure,
+                                failureCount,
+                                job.findLifecycleBeforeCommand() == null
+                                        ? listFormerWorkers(job)
+                                        : job.listFormerWorkersAfterCommand())
                         : new Lifecycle.BackingOff(failure, failureCount),
                 tracker.declineAll(job, "The attempt failed: " + StatusReporter.getFirstLine(failure.maskMessage())),
                 tracker.getStreamPositions());
@@ -191,11 +196,14 @@ final class AttemptScheduler {
                 context.settings.checkpoints().mode().isElastic(attempt)
                         ? attempt.withElasticEpochs(
                                 registrations.get(0).exchangeFingerprint(),
+                                registrations.get(0).listSourceNames(),
                                 registrations.stream().allMatch(WorkerRegistration::hasLocalRecovery))
                         : attempt,
                 CatalogPlanner.planCatalog(job, attempt, schemas, context.environment.getEpochMillis()),
                 tracker.declineAll(job, "The attempt ended: " + cause),
-                exclusions.listUnrecordedIncidents(job));
+                exclusions.listUnrecordedIncidents(job),
+                true,
+                isCommand);
     }
 
     /** Returns the record of a merge that has found its end or has run for another interval, or null. */
@@ -318,6 +326,8 @@ final class AttemptScheduler {
         }
         if (admitted.get(0).isReplayTool) {
             return true;
+        } else if (job.getWorkerLifecycle().needsNewWorker() && !workers.hasResumingWorker(job)) {
+            return false;
         }
         if (workers.getAdmitted().stream().anyMatch(session -> session.isMemberOf(job))) {
             // When the leader was cut off from all workers, they return one by one and the attempt can continue.

@@ -456,6 +456,9 @@ final class JobController {
     }
 
     private HaltJob createStop(JobRecord job, List<StreamPosition> streams) {
+        if (!stopRequests.hasRequest() && job.findLifecycleBeforeCommand() != null) {
+            return HaltJob.endCommand(job, streams);
+        }
         return new HaltJob(
                 stopRequests.isOnlyForImport()
                         ? new Lifecycle.StoppedForImport()
@@ -548,12 +551,17 @@ final class JobController {
     private long findTriggeredEpoch(JobRecord job, WorkerSession session) {
         CheckpointTracker checkpoints = getTracker(job);
         long commonEpoch = checkpoints.getCommonTriggeredEpoch(job);
-        int workerIndex = commonEpoch == checkpoints.getTriggeredEpoch()
-                ? -1
-                : job.attempt().findWorker(session.getName(), session.incarnation);
-        return workerIndex < 0
-                ? commonEpoch
-                : Math.max(commonEpoch, checkpoints.limitTriggeredEpoch(job.getWorkerEpoch(workerIndex)));
+        if (commonEpoch == checkpoints.getTriggeredEpoch()) {
+            return commonEpoch;
+        }
+        // A process and its guest get the same directive.
+        long limitedEpoch = Stream.of(false, true)
+                .mapToInt(isGuest -> job.attempt().findLane(session.getName(), session.incarnation, isGuest))
+                .filter(workerIndex -> workerIndex >= 0)
+                .mapToLong(workerIndex -> checkpoints.limitTriggeredEpoch(job.getWorkerEpoch(workerIndex)))
+                .min()
+                .orElse(commonEpoch);
+        return Math.max(commonEpoch, limitedEpoch);
     }
 
     /** Returns whether the next checkpoint is the last of the attempt. */

@@ -299,12 +299,22 @@ public final class Leader implements MessageHandler {
         return output.withDiscardedInstanceIds(context.state.listDiscardedInstanceIds());
     }
 
-    /** Makes the job skip one source record, and restarts it if it runs or has failed. */
     public CompletableFuture<SkippedRecord> skipRecord(
             @Nullable String jobName, String source, int partition, long offset) {
+        return skipRecord(jobName, source, partition, offset, "");
+    }
+
+    /**
+     * Makes the job skip one source record, and restarts it if it runs or has failed.
+     *
+     * @param logVersion the {@link io.keylane.protocol.LogReplay#computeVersion} at which the caller has found the record unapplied in the
+     *     exchange log, which coordinators may not read; or empty
+     */
+    public CompletableFuture<SkippedRecord> skipRecord(
+            @Nullable String jobName, String source, int partition, long offset, String logVersion) {
         JobController controller = controllers.requireController(jobName);
         CompletableFuture<SkippedRecord> response = controller.skips.addRequest(
-                new SkippedRecord(source, partition, offset, context.environment.getEpochMillis()));
+                new SkippedRecord(source, partition, offset, context.environment.getEpochMillis()), logVersion);
         controller.update();
         return response;
     }

@@ -4,6 +4,7 @@ import io.keylane.api.temporal.OrderingFunction;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.OperatorTiming;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
@@ -20,12 +21,13 @@ final class SkipRequests {
     /** Each assignment and snapshot lists all of them. */
     private static final int MAX_SKIPPED_COUNT = 1000;
 
-    private record Request(SkippedRecord record, CompletableFuture<SkippedRecord> response) {}
+    private record Request(SkippedRecord record, String logVersion, CompletableFuture<SkippedRecord> response) {}
 
     private final List<Request> requests = new ArrayList<>();
 
-    CompletableFuture<SkippedRecord> addRequest(SkippedRecord record) {
-        var request = new Request(record, new CompletableFuture<>());
+    /** See {@link Leader#skipRecord(String, String, int, long, String)} for {@code logVersion}. */
+    CompletableFuture<SkippedRecord> addRequest(SkippedRecord record, String logVersion) {
+        var request = new Request(record, logVersion, new CompletableFuture<>());
         requests.add(request);
         return request.response();
     }
@@ -38,7 +40,7 @@ final class SkipRequests {
                     .filter(skipped ->
                             skipped.describeLocation().equals(request.record().describeLocation()))
                     .forEach(request.response()::complete);
-            String refusal = findRefusal(job, request.record());
+            String refusal = awaitsReplay(job, request) ? null : findRefusal(job, request);
             if (refusal != null) {
                 request.response()
                         .completeExceptionally(new IllegalArgumentException(
@@ -46,14 +48,19 @@ final class SkipRequests {
             }
         }
         requests.removeIf(request -> request.response().isDone());
-        return requests.isEmpty() ? null : new Change.SkipRecord(requests.get(0).record());
+        return requests.stream()
+                .filter(request -> !awaitsReplay(job, request))
+                .findFirst()
+                .map(request -> new Change.SkipRecord(request.record()))
+                .orElse(null);
     }
 
     void failRequests(RuntimeException cause) {
         requests.forEach(request -> request.response().completeExceptionally(cause));
     }
 
-    private static @Nullable String findRefusal(JobRecord job, SkippedRecord record) {
+    private static @Nullable String findRefusal(JobRecord job, Request request) {
+        SkippedRecord record = request.record();
         List<SourcePosition> positions = job.recoveryPoint().positions();
         SourcePosition position =
                 positions.stream().filter(record::isInPartition).findFirst().orElse(null);
@@ -62,7 +69,7 @@ final class SkipRequests {
                     + positions.stream()
                             .collect(
                                     Collectors.groupingBy(SourcePosition::source, TreeMap::new, Collectors.counting()));
-        } else if ((position.hasEnded() || record.offset() < position.offset()) && !mayBeStored(job, record)) {
+        } else if (isCovered(job, record) && !isUnapplied(job, request)) {
             return "the job has processed that partition "
                     + (position.hasEnded() ? "to its end" : "up to offset=" + position.offset());
         }
@@ -72,13 +79,40 @@ final class SkipRequests {
                         .formatted(MAX_SKIPPED_COUNT);
     }
 
-    /** The record that has failed the job may wait in the exchange log or in an ordering, although the checkpoint covers its offset. */
-    private static boolean mayBeStored(JobRecord job, SkippedRecord record) {
+    private static boolean isCovered(JobRecord job, SkippedRecord record) {
+        return job.recoveryPoint().positions().stream().anyMatch(record::isCoveredBy);
+    }
+
+    /** A record may wait in the exchange log or in an ordering, although the checkpoint covers its offset. */
+    private static boolean isUnapplied(JobRecord job, Request request) {
+        LogReplay replay = job.recoveryPoint().findPendingReplay();
+        Failure failure = findFailureOf(job, request.record());
+        if (failure != null && followsOrdering(job, failure.operator())) {
+            return true;
+        }
+        // The last failure outlives its attempt, but a halted attempt has committed nothing since.
+        return replay != null
+                && (request.logVersion().equals(replay.computeVersion())
+                        || (failure != null && !job.lifecycle().isActive()));
+    }
+
+    /** Returns whether the running replay is about to show whether the record fails again. */
+    private static boolean awaitsReplay(JobRecord job, Request request) {
+        return request.logVersion().isEmpty()
+                && job.lifecycle().isActive()
+                && job.isReplaying()
+                && findFailureOf(job, request.record()) != null
+                && isCovered(job, request.record());
+    }
+
+    private static @Nullable Failure findFailureOf(JobRecord job, SkippedRecord record) {
         Failure failure = job.lifecycle().failure();
         return failure != null
-                && (!job.recoveryPoint().isAligned() || followsOrdering(job, failure.operator()))
-                && failure.partition() == record.partition()
-                && failure.offset() == record.offset();
+                        && failure.source().equals(record.source())
+                        && failure.partition() == record.partition()
+                        && failure.offset() == record.offset()
+                ? failure
+                : null;
     }
 
     private static boolean followsOrdering(JobRecord job, String operator) {

@@ -154,7 +154,8 @@ final class StatusReporter {
                 job.isImported(),
                 job.lifecycle() instanceof Lifecycle.LogLost,
                 List.of(),
-                !point.isAligned());
+                !point.isAligned(),
+                job.isReplayBlocked());
     }
 
     private Condition findCondition(

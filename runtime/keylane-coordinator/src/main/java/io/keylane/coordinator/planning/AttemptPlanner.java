@@ -93,7 +93,8 @@ public final class AttemptPlanner {
                 alignment.alignments,
                 "",
                 null,
-                BroadcastSources.planSources(job, workers.get(0)));
+                BroadcastSources.planSources(job, workers.get(0)),
+                List.of());
     }
 
     /** Returns the attempt of a command that replays the exchange log. It keeps the stored input, whatever the command has found. */
@@ -120,7 +121,8 @@ public final class AttemptPlanner {
                 previous.alignments(),
                 "",
                 null,
-                BroadcastSources.planSources(job, command));
+                BroadcastSources.planSources(job, command),
+                List.of());
     }
 
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
@@ -145,7 +147,8 @@ public final class AttemptPlanner {
                 Map.of(),
                 "",
                 null,
-                null);
+                null,
+                List.of());
     }
 
     /** A registration may be older than the previous attempt, so a count never falls. */

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param exchangeFingerprint that of the workers; empty unless each may commit its epochs without the others
  * @param lanes as in the assignment
  * @param broadcasts null without broadcast states, after an import, and before release 0.5.0
+ * @param exchangeSources see {@link EpochVector#sourceNames}
  */
 public record Attempt(
         int number,
@@ -41,10 +42,25 @@ public record Attempt(
         Map<String, AlignmentPlan> alignments,
         String exchangeFingerprint,
         @Nullable LaneTable lanes,
-        @Nullable BroadcastSources broadcasts) {
+        @Nullable BroadcastSources broadcasts,
+        List<String> exchangeSources) {
     /** Precedes the first attempt. */
     static final Attempt NONE = new Attempt(
-            0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), "", null, null);
+            0,
+            "",
+            false,
+            List.of(),
+            new int[0],
+            List.of(),
+            0,
+            Map.of(),
+            Map.of(),
+            List.of(),
+            Map.of(),
+            "",
+            null,
+            null,
+            List.of());
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber, List<String> newAddedSources, @Nullable BroadcastSources newBroadcasts) {
@@ -70,7 +86,8 @@ public record Attempt(
                 alignments,
                 "",
                 null,
-                newBroadcasts);
+                newBroadcasts,
+                List.of());
     }
 
     Attempt withMergeProgress(String source, MergeProgress progress) {
@@ -90,7 +107,8 @@ public record Attempt(
                 newAlignments,
                 exchangeFingerprint,
                 lanes,
-                broadcasts);
+                broadcasts,
+                exchangeSources);
     }
 
     public AlignmentPlan getAlignment(String source) {
@@ -107,7 +125,8 @@ public record Attempt(
         return !exchangeFingerprint.isEmpty();
     }
 
-    public Attempt withElasticEpochs(String newExchangeFingerprint, boolean hasLocalRecovery) {
+    public Attempt withElasticEpochs(
+            String newExchangeFingerprint, List<String> sourceNames, boolean hasLocalRecovery) {
         return new Attempt(
                 number,
                 graphFingerprint,
@@ -122,7 +141,8 @@ public record Attempt(
                 alignments,
                 newExchangeFingerprint,
                 hasLocalRecovery ? LaneTable.createInitial(number, workers.size()) : null,
-                broadcasts);
+                broadcasts,
+                sourceNames);
     }
 
     public Attempt createContinuation(
@@ -141,7 +161,8 @@ public record Attempt(
                 alignments,
                 exchangeFingerprint,
                 newLanes,
-                broadcasts == null ? null : new BroadcastSources(broadcasts.current(), broadcasts.current()));
+                broadcasts == null ? null : new BroadcastSources(broadcasts.current(), broadcasts.current()),
+                exchangeSources);
     }
 
     public boolean isContinuation() {
@@ -206,7 +227,8 @@ public record Attempt(
                 workerEpochs,
                 Arrays.stream(keyGroupOwners).map(task -> taskWorkers[task]).toArray(),
                 listLowestShards(),
-                exchangeFingerprint);
+                exchangeFingerprint,
+                exchangeSources);
     }
 
     /** Returns, for each worker, the lowest shard of each of its tasks. */

@@ -6,6 +6,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.ImportOrigin;
+import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
@@ -119,20 +120,22 @@ public sealed interface Change {
      *
      * @param declined the open checkpoints of the previous attempt
      * @param suspendsRemovedOperators false in the entries of releases before 0.3.0, whose workers deleted such timers
+     * @param isCommand whether a command runs the attempt, only to replay the exchange log
      */
     record StartAttempt(
             Attempt attempt,
             StateCatalog catalog,
             List<StoredCheckpoint> declined,
             List<StoredIncident> incidents,
-            boolean suspendsRemovedOperators)
+            boolean suspendsRemovedOperators,
+            boolean isCommand)
             implements JobUpdate {
         public StartAttempt(
                 Attempt attempt,
                 StateCatalog catalog,
                 List<StoredCheckpoint> declined,
                 List<StoredIncident> incidents) {
-            this(attempt, catalog, declined, incidents, true);
+            this(attempt, catalog, declined, incidents, true, false);
         }
 
         @Override
@@ -154,6 +157,7 @@ public sealed interface Change {
      * @param workerEpochs empty if the checkpoint is aligned; otherwise {@code checkpoint} has their lowest epoch
      * @param replayPositions see {@link LogReplay}; empty unless the commit is a step of one, which reads no input and is no checkpoint
      * @param defersTakeover whether the attempt has left earlier output to a later one; see {@link RecoveryPoint#deferredOutputs}
+     * @param deferredKeys see {@link LogReplay}
      */
     record CompleteCheckpoint(
             CheckpointId checkpoint,
@@ -170,7 +174,8 @@ public sealed interface Change {
             long visibleEpoch,
             List<WorkerEpoch> workerEpochs,
             long[] replayPositions,
-            boolean defersTakeover)
+            boolean defersTakeover,
+            List<LogReplay.DeferredKey> deferredKeys)
             implements JobUpdate {
         public boolean isReplayStep() {
             return replayPositions.length > 0;
@@ -192,7 +197,8 @@ public sealed interface Change {
                     visibleEpoch,
                     workerEpochs,
                     replayPositions,
-                    defersTakeover);
+                    defersTakeover,
+                    deferredKeys);
         }
 
         @Override
@@ -248,11 +254,31 @@ public sealed interface Change {
         }
     }
 
-    /** Ends the checkpoints of the current attempt. */
-    record HaltJob(StoredLifecycle storedLifecycle, List<StoredCheckpoint> declined, List<StreamPosition> streams)
+    /**
+     * Ends the checkpoints of the current attempt.
+     *
+     * @param isOutputPublished whether all committed output is published, which {@link Lifecycle.Stopped} implies anyway
+     */
+    record HaltJob(
+            StoredLifecycle storedLifecycle,
+            List<StoredCheckpoint> declined,
+            List<StreamPosition> streams,
+            boolean isOutputPublished)
             implements JobUpdate {
         public HaltJob(Lifecycle lifecycle, List<StoredCheckpoint> declined, List<StreamPosition> streams) {
-            this(StoredLifecycle.encodeLifecycle(lifecycle), declined, streams);
+            this(StoredLifecycle.encodeLifecycle(lifecycle), declined, streams, false);
+        }
+
+        /** Ends a command's attempt whose output is published. The job returns to its halt, or else any worker resumes it. */
+        public static HaltJob endCommand(JobRecord job, List<StreamPosition> streams) {
+            Lifecycle.FormerWorkers formerWorkers = job.listFormerWorkersAfterCommand();
+            Lifecycle lifecycle = job.findLifecycleBeforeCommand() instanceof Lifecycle.Failed failed
+                    ? new Lifecycle.Failed(
+                            job.lifecycle() instanceof Lifecycle.BackingOff later ? later.failure() : failed.failure(),
+                            failed.failureCount(),
+                            formerWorkers)
+                    : new Lifecycle.StoppedByRequest(formerWorkers);
+            return new HaltJob(StoredLifecycle.encodeLifecycle(lifecycle), List.of(), streams, true);
         }
 
         /** The command carries the count, so that a replay of an earlier release's stops agrees with its snapshots. */
@@ -261,7 +287,8 @@ public sealed interface Change {
             return new HaltJob(
                     StoredLifecycle.encodeLifecycle(renewed, 0, renewalCount),
                     List.of(),
-                    job.recoveryPoint().streams());
+                    job.recoveryPoint().streams(),
+                    false);
         }
 
         public Lifecycle lifecycle() {

@@ -9,10 +9,12 @@ import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.ControlMessage.Takeover;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedRecords all that commands have named, also those that the job has passed
  * @param isImported whether an import or a restore has created the job
  * @param importSchemas what the version of that command declares; empty from the job's first checkpoint on
+ * @param replayContext null if it is empty
  */
 public record JobRecord(
         int jobId,
@@ -44,12 +47,13 @@ public record JobRecord(
         List<CheckpointId> pins,
         List<SkippedRecord> skippedRecords,
         boolean isImported,
-        List<StateSchema> importSchemas) {
+        List<StateSchema> importSchemas,
+        @Nullable ReplayContext replayContext) {
     /** A job can apply 100 commands per second for 300 years. */
     private static final int REVISION_BITS = 40;
 
     /** Fewer failures of one replay may be transient, so commands wait for its end. */
-    private static final int MIN_BLOCKING_FAILURE_COUNT = 3;
+    static final int MIN_BLOCKING_FAILURE_COUNT = 3;
 
     /** {@code retiredAttempt} is the last attempt of earlier jobs of this name, whose workers may still run. */
     static JobRecord create(int jobId, String name, CreateJob creation, int retiredAttempt) {
@@ -69,7 +73,8 @@ public record JobRecord(
                 List.of(),
                 List.of(),
                 false,
-                List.of());
+                List.of(),
+                null);
     }
 
     /** Returns the job that this import becomes. Its next attempt follows all that its name has had. */
@@ -94,11 +99,40 @@ public record JobRecord(
                 List.of(),
                 finish.skippedRecords(),
                 true,
-                finish.commandSchemas());
+                finish.commandSchemas(),
+                null);
     }
 
     public Lifecycle lifecycle() {
         return storedLifecycle.decodeLifecycle();
+    }
+
+    ReplayContext getReplayContext() {
+        return replayContext == null ? ReplayContext.EMPTY : replayContext;
+    }
+
+    /** Returns that of the last attempt with workers, or is empty if that is unknown. */
+    public String getLastGraphFingerprint() {
+        return attempt.workers().isEmpty() ? getReplayContext().graphFingerprint() : attempt.graphFingerprint();
+    }
+
+    /** Returns null unless a command replays the exchange log, or has ended before that was finished. */
+    public @Nullable Lifecycle findLifecycleBeforeCommand() {
+        StoredLifecycle stored = getReplayContext().lifecycleBeforeCommand();
+        return stored == null ? null : stored.decodeLifecycle();
+    }
+
+    /** Returns the lifecycle that decides which workers may resume the job. A command's attempt does not change it. */
+    public Lifecycle getWorkerLifecycle() {
+        return Objects.requireNonNullElse(findLifecycleBeforeCommand(), lifecycle());
+    }
+
+    public Lifecycle.FormerWorkers listFormerWorkersAfterCommand() {
+        return getWorkerLifecycle()
+                .formerWorkers()
+                .addIncarnations(attempt.workers().stream()
+                        .mapToLong(AssignedWorker::incarnation)
+                        .toArray());
     }
 
     /** Returns the last completed checkpoint. */
@@ -128,6 +162,7 @@ public record JobRecord(
 
     /** Returns the message that starts the attempt. Valid until the attempt has completed a checkpoint. */
     public Assignment toAssignment() {
+        LogReplay replay = attempt.isContinuation() ? null : recoveryPoint.findPendingReplay();
         return createAssignment(
                 attempt,
                 new Takeover(
@@ -140,7 +175,9 @@ public record JobRecord(
                         recoveryPoint.deferredOutputs(),
                         AttemptRole.WORKERS),
                 recoveryPoint.vector(),
-                attempt.isContinuation() ? null : recoveryPoint.findPendingReplay());
+                replay == null
+                        ? null
+                        : replay.withFailedRecords(getReplayContext().failedRecords()));
     }
 
     /** Returns an assignment that continues from the last completed checkpoint, and takes over no output. */
@@ -209,7 +246,15 @@ public record JobRecord(
      * epoch, at which they can be pinned and edited.
      */
     public boolean isReplayHeld() {
-        return isReplaying() && recoveryPoint.vector() != null && storedLifecycle.replayFailureCount() > 0;
+        return isReplaying()
+                && recoveryPoint.vector() != null
+                && (storedLifecycle.replayFailureCount() > 0
+                        || !getReplayContext().failedRecords().isEmpty());
+    }
+
+    /** See {@link LogReplay}. */
+    public boolean permitsSecondReplayPass() {
+        return recoveryPoint.replay() != null && recoveryPoint.replay().isFirstPassFinished();
     }
 
     /** Returns whether logged records keep failing the replay after one of its steps, and no attempt runs. */
@@ -217,7 +262,7 @@ public record JobRecord(
         return isReplaying()
                 && recoveryPoint.vector() == null
                 && storedLifecycle.replayFailureCount() >= MIN_BLOCKING_FAILURE_COUNT
-                && (lifecycle() instanceof Lifecycle.Stopped || lifecycle() instanceof Lifecycle.BackingOff);
+                && (lifecycle().needsNewWorker() || lifecycle() instanceof Lifecycle.BackingOff);
     }
 
     /** Returns whether all shards have one epoch, and no logged record that a worker could apply is pending. */

@@ -2,6 +2,7 @@ package io.keylane.coordinator.state;
 
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.MissedInputTracker;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
@@ -31,6 +32,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     private int stopRenewalCount;
     private List<SkippedRecord> skippedRecords;
     private List<StateSchema> importSchemas;
+    private ReplayContext replayContext;
 
     JobUpdater(JobRecord job) {
         this.job = job;
@@ -47,6 +49,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         stopRenewalCount = job.storedLifecycle().stopRenewalCount();
         skippedRecords = job.skippedRecords();
         importSchemas = job.importSchemas();
+        replayContext = job.getReplayContext();
     }
 
     JobRecord createRecord(long revision) {
@@ -66,13 +69,18 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 List.copyOf(pins),
                 skippedRecords,
                 job.isImported(),
-                importSchemas);
+                importSchemas,
+                replayContext.equals(ReplayContext.EMPTY) ? null : replayContext);
     }
 
     @Override
     public void handleStartAttempt(Change.StartAttempt start) {
         catalog = start.catalog();
         attempt = start.attempt();
+        replayContext = replayContext
+                .withGraphFingerprint("")
+                .withLifecycleBeforeCommand(
+                        start.isCommand() ? StoredLifecycle.encodeLifecycle(job.getWorkerLifecycle()) : null);
         if (attempt.isContinuation()) {
             decidedEpoch = recoveryPoint.getHighestCommit().epoch();
             return;
@@ -110,6 +118,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         recoveryPoint = recoveryPoint.advanceTo(completion, attempt, computeEpochOffset(completion));
         decidedEpoch = completion.checkpoint().epoch();
         importSchemas = List.of();
+        replayContext = completion.isReplayStep() ? replayContext : replayContext.withoutFailedRecords();
         if (completion.isPinned()) {
             pins.add(completion.checkpoint());
         }
@@ -129,13 +138,27 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     public void handleHaltJob(Change.HaltJob halt) {
         lifecycle = halt.lifecycle();
         decidedEpoch += halt.declined().size();
-        if (lifecycle instanceof Lifecycle.Stopped) {
+        if (lifecycle.needsNewWorker()) {
+            replayContext = replayContext.withLifecycleBeforeCommand(null);
+        }
+        Failure failure = lifecycle.failure();
+        if (lifecycle instanceof Lifecycle.Stopped || halt.isOutputPublished()) {
             stopRenewalCount = Math.max(stopRenewalCount, halt.storedLifecycle().stopRenewalCount());
             recoveryPoint = recoveryPoint.withAllOutputPublished(halt.streams());
-        } else if (job.isReplaying()
-                && lifecycle instanceof Lifecycle.BackingOff backoff
-                && backoff.failure().partition() >= 0) {
+        } else if (failure != null && failure.partition() >= 0) {
+            recordFailedRecord(failure);
+        }
+    }
+
+    private void recordFailedRecord(Failure failure) {
+        if (recoveryPoint.findLoggedVector() != null && !failure.source().isEmpty()) {
+            replayContext = replayContext.addFailedRecord(failure);
+        }
+        if (job.isReplaying() && !failure.isFatal()) {
             replayFailureCount++;
+        } else if (job.isReplaying() && !failure.source().isEmpty()) {
+            // No attempt repeats a fatal failure by itself.
+            replayFailureCount += JobRecord.MIN_BLOCKING_FAILURE_COUNT;
         }
     }
 
@@ -174,6 +197,9 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 Stream.concat(skippedRecords.stream(), Stream.of(skip.record())).toList();
         replayFailureCount = 0;
         lifecycle = lifecycle instanceof Lifecycle.Stopped ? lifecycle : Lifecycle.Active.INITIAL;
+        if (job.findLifecycleBeforeCommand() instanceof Lifecycle.Failed) {
+            replayContext = replayContext.withLifecycleBeforeCommand(null);
+        }
         startAttemptWithoutWorkers();
     }
 
@@ -231,6 +257,9 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     }
 
     private void startAttemptWithoutWorkers() {
+        if (!recoveryPoint.isAligned()) {
+            replayContext = replayContext.withGraphFingerprint(job.getLastGraphFingerprint());
+        }
         recoveryPoint = attempt.workers().isEmpty() ? recoveryPoint : recoveryPoint.withRemovalsOf(attempt);
         attempt = attempt.withoutWorkers(
                 attempt.number() + 1, job.listUncheckpointedSources(), BroadcastSources.planEdit(job));

@@ -242,7 +242,8 @@ public record RecoveryPoint(
                 completion.workerEpochs().isEmpty() ? null : attempt.createVector(completion.workerEpochs()),
                 newEpochOffset,
                 completion.isReplayStep()
-                        ? Objects.requireNonNull(findPendingReplay()).withPositions(completion.replayPositions())
+                        ? Objects.requireNonNull(findPendingReplay())
+                                .withProgress(completion.replayPositions(), completion.deferredKeys())
                         : null,
                 attempt.lanes() == null ? 0 : attempt.lanes().firstAttempt(),
                 attempt.graphFingerprint(),

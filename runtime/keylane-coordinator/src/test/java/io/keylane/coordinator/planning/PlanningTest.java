@@ -96,7 +96,8 @@ final class PlanningTest {
                 Map.of(),
                 "",
                 null,
-                null);
+                null,
+                List.of());
 
         TaskLayout layout = SurvivorLayout.planLayout(
                 previous,

@@ -301,7 +301,8 @@ final class ClusterStateTest {
                 Map.of(),
                 "",
                 null,
-                null);
+                null,
+                List.of());
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 
@@ -321,6 +322,7 @@ final class ClusterStateTest {
                 0,
                 List.of(),
                 new long[0],
-                false);
+                false,
+                List.of());
     }
 }

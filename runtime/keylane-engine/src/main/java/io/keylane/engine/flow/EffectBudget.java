@@ -32,7 +32,7 @@ public final class EffectBudget {
     private final long heapBytes;
     private final int taskCount;
     private final LargeReadPermit largeReadPermit = new LargeReadPermit();
-    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong usedBytes;
     private @Nullable LargeRecordBudget largeRecords;
 
     public EffectBudget(long maxBytes, int taskCount) {
@@ -40,9 +40,19 @@ public final class EffectBudget {
     }
 
     public EffectBudget(long maxBytes, int taskCount, long heapBytes) {
+        this(maxBytes, taskCount, heapBytes, new AtomicLong());
+    }
+
+    private EffectBudget(long maxBytes, int taskCount, long heapBytes, AtomicLong usedBytes) {
+        this.usedBytes = usedBytes;
         this.heapBytes = heapBytes;
         this.maxBytes = maxBytes;
         this.taskCount = taskCount;
+    }
+
+    /** Returns the budget of a second lane in the same heap. The bytes of both count toward one limit. */
+    public EffectBudget createGuestBudget() {
+        return new EffectBudget(maxBytes, taskCount, heapBytes, usedBytes);
     }
 
     /** Returns the budget of a new attempt of the worker {@code workerIndex}. */

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.function.UnattributedException;
+import io.keylane.engine.flow.OverloadException;
 import io.keylane.protocol.Failure;
 import java.util.Objects;
 
@@ -43,6 +44,7 @@ public final class OperatorException extends RuntimeException {
                 operator,
                 location.partition(),
                 location.offset(),
-                location.source());
+                // A rollback cures it, and needs the order of the records.
+                cause instanceof OverloadException ? "" : location.source());
     }
 }

@@ -100,6 +100,13 @@ final class DestinationPublisher {
         }
     }
 
+    void releaseEpochs(long epoch) {
+        if (schedule != null) {
+            schedule.requireRelease(epoch);
+            publishCompletedEpochs();
+        }
+    }
+
     void endInput() {
         hasInputEnded = true;
     }

@@ -175,6 +175,11 @@ public final class Publisher {
         publishers.forEach(publisher -> publisher.setStopping(isStopping));
     }
 
+    /** Exempts the output through {@code epoch} from the rolling policies. */
+    public void releaseEpochs(long epoch) {
+        publishers.forEach(publisher -> publisher.releaseEpochs(epoch));
+    }
+
     /** Declares that no rolling policy needs to wait for further output. */
     public void endInput() {
         publishers.forEach(DestinationPublisher::endInput);

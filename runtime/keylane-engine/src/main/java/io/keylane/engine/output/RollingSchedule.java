@@ -21,6 +21,7 @@ final class RollingSchedule {
     private boolean hasTimedOut;
     private long heldBytes;
     private long releasedEpoch = -1;
+    private long requiredEpoch = -1;
 
     RollingSchedule(EventLoop loop, RollingPolicy policy, Runnable onTimeout) {
         this.loop = loop;
@@ -34,6 +35,11 @@ final class RollingSchedule {
         uncompletedEpochs.addLast(new EpochSize(epoch, byteCount[0]));
     }
 
+    /** Releases the output through {@code epoch} as soon as it is completed. */
+    void requireRelease(long epoch) {
+        requiredEpoch = epoch;
+    }
+
     /** Returns the epoch through which output may be published. */
     long releaseEpochs(long completedEpoch, boolean isForced) {
         while (!uncompletedEpochs.isEmpty() && uncompletedEpochs.getFirst().epoch <= completedEpoch) {
@@ -45,7 +51,7 @@ final class RollingSchedule {
                 });
             }
         }
-        if (isForced || hasTimedOut || heldBytes >= policy.targetBytes()) {
+        if (isForced || releasedEpoch < requiredEpoch || hasTimedOut || heldBytes >= policy.targetBytes()) {
             cancelTimer();
             hasTimedOut = false;
             heldBytes = 0;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Sends the logged records that no receiver has committed to their new owners. Worker w reads the logs of the former workers s with
@@ -37,8 +38,9 @@ public final class ExchangeReplay {
 
     /** The replay at one barrier. {@code skippedCounts} are the totals of the attempt. */
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-    public record Progress(long[] positions, List<RecordCount> skippedCounts) {
-        public static final Progress NONE = new Progress(new long[0], List.of());
+    public record Progress(
+            long[] positions, List<LogReplay.DeferredKey> deferredKeys, List<RecordCount> skippedCounts) {
+        public static final Progress NONE = new Progress(new long[0], List.of(), List.of());
     }
 
     private record Flow(int task, int flowIndex) {}
@@ -52,21 +54,24 @@ public final class ExchangeReplay {
     private final int[] keyGroupOwners;
     private final List<String> sourceNames;
     private final Set<RecordLocation> skippedLocations;
+    private final Set<RecordLocation> failedLocations;
     private final Set<RecordLocation> countedLocations = new HashSet<>();
     private final ReplayTarget exchange;
     private final AdmissionTokenRing ring;
     private final AdmissionTokenRing.Participant participant;
-    private final Runnable onFinished;
+    private final Runnable onPassSent;
     private final long[] positions;
-    private final List<LogCursor> unfinishedLogs = new ArrayList<>();
+    private final List<LogCursor> logs;
+    private final List<LogCursor> unfinishedLogs;
     private final ArrayDeque<Progress> closedEpochs = new ArrayDeque<>();
 
     private List<RecordCount> skippedCounts = List.of();
     private boolean isScheduled;
     private boolean isPaused;
+    private boolean isSecondPassPermitted;
     private boolean isFinished;
 
-    /** {@code onFinished} runs when the worker has sent its share. */
+    /** {@code onPassSent} runs when the worker has sent its share of a pass. */
     public ExchangeReplay(
             Environment environment,
             ControlMessage.Assignment assignment,
@@ -75,27 +80,31 @@ public final class ExchangeReplay {
             PageReader reader,
             AdmissionTokenRing ring,
             ReplayTarget exchange,
-            Runnable onFinished) {
+            Runnable onPassSent) {
         this.environment = environment;
         this.keyGroupOwners = assignment.keyGroupOwners();
         this.sourceNames = sourceNames;
         this.exchange = exchange;
         this.ring = ring;
-        this.onFinished = onFinished;
+        this.onPassSent = onPassSent;
         participant = ring.createParticipant(() -> environment.getMainLoop().execute(this::scheduleRecords));
         skippedLocations = RecordLocation.collectLocations(assignment.skippedRecords());
         LogReplay replay = Objects.requireNonNull(assignment.replay());
         positions = replay.positions().clone();
-        int logIndex = 0;
-        for (int senderIndex = 0; senderIndex < replay.vector().workers().size(); senderIndex++) {
-            for (int shard : replay.vector().logShards().get(senderIndex)) {
-                if (senderIndex % assignment.workers().size() == workerIndex) {
-                    unfinishedLogs.add(
-                            new LogCursor(replay, logIndex, senderIndex, shard, reader, this::scheduleRecords));
-                }
-                logIndex++;
-            }
-        }
+        failedLocations = replay.failedRecords().stream()
+                .map(failed -> new RecordLocation(failed.source(), failed.partition(), failed.offset()))
+                .collect(Collectors.toSet());
+        logs = LogCursor.createCursors(
+                replay,
+                senderIndex -> senderIndex % assignment.workers().size() == workerIndex,
+                reader,
+                this::scheduleRecords);
+        unfinishedLogs = new ArrayList<>(logs);
+    }
+
+    public void permitSecondPass() {
+        isSecondPassPermitted = true;
+        scheduleRecords();
     }
 
     /** Sends further records soon, as far as the grants permit. */
@@ -118,7 +127,10 @@ public final class ExchangeReplay {
 
     /** The exchange has closed its open epoch. */
     public void recordBarrier() {
-        closedEpochs.addLast(new Progress(positions.clone(), skippedCounts));
+        closedEpochs.addLast(new Progress(
+                positions.clone(),
+                logs.stream().flatMap(LogCursor::streamDeferredKeys).toList(),
+                skippedCounts));
     }
 
     /** Removes and returns the progress at the oldest barrier. */
@@ -127,14 +139,15 @@ public final class ExchangeReplay {
     }
 
     private void sendRecords() {
+        boolean wasSending = !unfinishedLogs.isEmpty();
+        if (!wasSending && isSecondPassPermitted) {
+            logs.stream().filter(LogCursor::hasDeferredKeys).forEach(unfinishedLogs::add);
+            unfinishedLogs.forEach(LogCursor::includeDeferredKeys);
+        }
         Map<Flow, ChunkBuilder> builders = new LinkedHashMap<>();
         for (int index = 0; index < Math.min(MAX_OPEN_LOG_COUNT, unfinishedLogs.size()); ) {
             LogCursor log = unfinishedLogs.get(index);
-            for (LoggedRecord record = log.peekRecord();
-                    record != null && tryAddRecord(record, builders);
-                    record = log.peekRecord()) {
-                log.removeRecord();
-            }
+            addRecords(log, builders);
             positions[log.getLogIndex()] = log.getPosition();
             if (log.isFinished()) {
                 unfinishedLogs.remove(index);
@@ -152,21 +165,33 @@ public final class ExchangeReplay {
         if (!chunks.isEmpty()) {
             exchange.replayChunks(chunks);
         }
-        isFinished = unfinishedLogs.isEmpty();
+        isFinished = unfinishedLogs.isEmpty() && logs.stream().noneMatch(LogCursor::hasDeferredKeys);
         ring.setBeforeMark(participant, !isFinished && !ring.listMarks().isEmpty());
         if (isFinished) {
             exchange.finishReplay();
-            onFinished.run();
+            onPassSent.run();
+        } else if (wasSending && unfinishedLogs.isEmpty()) {
+            onPassSent.run();
+            scheduleRecords();
+        }
+    }
+
+    private void addRecords(LogCursor log, Map<Flow, ChunkBuilder> builders) {
+        for (LoggedRecord record = log.peekRecord(); record != null; record = log.peekRecord()) {
+            RecordLocation location = record.getLocation(sourceNames);
+            if (skippedLocations.contains(location)) {
+                countSkippedRecord(location);
+            } else if (failedLocations.contains(location) && log.tryDeferKey()) {
+                continue;
+            } else if (!tryAddRecord(record, builders)) {
+                return;
+            }
+            log.removeRecord();
         }
     }
 
     private boolean tryAddRecord(LoggedRecord record, Map<Flow, ChunkBuilder> builders) {
-        RecordLocation location =
-                RecordLocation.decodeLocation(sourceNames, record.encodedPartition(), record.offset());
-        if (skippedLocations.contains(location)) {
-            countSkippedRecord(location);
-            return true;
-        }
+
         var flow = new Flow(keyGroupOwners[record.keyHash() % keyGroupOwners.length], record.flowIndex());
         ChunkBuilder builder = builders.get(flow);
         long addedBytes =

@@ -7,30 +7,43 @@ import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.stateclient.PageReader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the records of one task's exchange log that their receivers had not committed, one page at a time.
+ * Reads the unapplied records of one task's exchange log, one page at a time. See {@link LogReplay} for its passes.
  *
  * <p>Thread ownership: the main loop.
  */
 final class LogCursor {
+    private record PositionedRecord(long position, LoggedRecord record) {}
+
     private final EpochVector vector;
     private final int logIndex;
     private final int senderIndex;
     private final int shard;
     private final CheckpointId lastCheckpoint;
-    private final long startPosition;
+
     private final PageReader reader;
     private final Runnable onPage;
     private final ArrayDeque<StorageMessage.Outbox> outboxes = new ArrayDeque<>();
-    private final ArrayDeque<LoggedRecord> records = new ArrayDeque<>();
+    private final ArrayDeque<PositionedRecord> records = new ArrayDeque<>();
+    /** By key hash, the position from which its records are unapplied. */
+    private final Map<Integer, Long> deferredPositions = new TreeMap<>();
 
+    private boolean readsDeferredKeys;
+
+    private long startPosition;
     private long loadedEpoch;
     private long decodedCount;
     private boolean isLoading;
 
-    LogCursor(LogReplay replay, int logIndex, int senderIndex, int shard, PageReader reader, Runnable onPage) {
+    private LogCursor(LogReplay replay, int logIndex, int senderIndex, int shard, PageReader reader, Runnable onPage) {
         this.vector = replay.vector();
         this.logIndex = logIndex;
         this.senderIndex = senderIndex;
@@ -41,6 +54,54 @@ final class LogCursor {
         startPosition = replay.positions()[logIndex];
         loadedEpoch =
                 startPosition == LogReplay.END_POSITION ? lastCheckpoint.epoch() : vector.getLowestCursor(senderIndex);
+        replay.deferredKeys().stream()
+                .filter(key -> key.logIndex() == logIndex)
+                .forEach(key -> deferredPositions.put(key.keyHash(), key.position()));
+    }
+
+    /** Returns a cursor, in the first pass, for each log of the former workers that {@code includesSender} accepts. */
+    static List<LogCursor> createCursors(
+            LogReplay replay, IntPredicate includesSender, PageReader reader, Runnable onPage) {
+        List<LogCursor> cursors = new ArrayList<>();
+        int logIndex = 0;
+        for (int senderIndex = 0; senderIndex < replay.vector().workers().size(); senderIndex++) {
+            for (int shard : replay.vector().logShards().get(senderIndex)) {
+                if (includesSender.test(senderIndex)) {
+                    cursors.add(new LogCursor(replay, logIndex, senderIndex, shard, reader, onPage));
+                }
+                logIndex++;
+            }
+        }
+        return cursors;
+    }
+
+    /** Continues with all unapplied records. The cursor must be unread or finished. */
+    void includeDeferredKeys() {
+        startPosition = getPosition();
+        readsDeferredKeys = true;
+        if (hasDeferredKeys()) {
+            decodedCount = 0;
+            loadedEpoch = vector.getLowestCursor(senderIndex);
+        }
+    }
+
+    boolean hasDeferredKeys() {
+        return !deferredPositions.isEmpty();
+    }
+
+    Stream<LogReplay.DeferredKey> streamDeferredKeys() {
+        return deferredPositions.entrySet().stream()
+                .map(entry -> new LogReplay.DeferredKey(logIndex, entry.getKey(), entry.getValue()));
+    }
+
+    /** Leaves the next record and all later ones of its key to the second pass. Returns false in that pass. */
+    boolean tryDeferKey() {
+        if (!readsDeferredKeys) {
+            int keyHash = records.getFirst().record.keyHash();
+            deferredPositions.put(keyHash, records.getFirst().position);
+            records.removeIf(queued -> queued.record.keyHash() == keyHash);
+        }
+        return !readsDeferredKeys;
     }
 
     int getLogIndex() {
@@ -62,11 +123,17 @@ final class LogCursor {
                 onPage.run();
             });
         }
-        return records.peekFirst();
+        if (readsDeferredKeys && isFinished()) {
+            deferredPositions.clear();
+        }
+        return records.isEmpty() ? null : records.getFirst().record;
     }
 
     void removeRecord() {
-        records.removeFirst();
+        PositionedRecord removed = records.removeFirst();
+        if (readsDeferredKeys) {
+            deferredPositions.replace(removed.record.keyHash(), removed.position + 1);
+        }
     }
 
     boolean isFinished() {
@@ -75,7 +142,9 @@ final class LogCursor {
 
     /** See {@link LogReplay#positions}. */
     long getPosition() {
-        return isFinished() ? LogReplay.END_POSITION : Math.max(startPosition, decodedCount - records.size());
+        return isFinished()
+                ? LogReplay.END_POSITION
+                : Math.max(startPosition, records.isEmpty() ? decodedCount : records.getFirst().position);
     }
 
     private void decodeEpoch(StorageMessage.Outbox outbox) {
@@ -83,8 +152,12 @@ final class LogCursor {
             long cursor = vector.workers().get(chunk.receiverIndex()).getCursor(senderIndex);
             if (outbox.epoch() > cursor) {
                 for (LoggedRecord record : LoggedRecord.splitChunk(chunk.records(), chunk.flowIndex())) {
-                    if (decodedCount++ >= startPosition) {
-                        records.addLast(record);
+                    long position = decodedCount++;
+                    Long deferredPosition = deferredPositions.get(record.keyHash());
+                    if (deferredPosition == null
+                            ? position >= startPosition
+                            : readsDeferredKeys && position >= deferredPosition) {
+                        records.addLast(new PositionedRecord(position, record));
                     }
                 }
             }

@@ -1,7 +1,9 @@
 package io.keylane.engine.replay;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.protocol.format.KeyGroups;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,8 +13,18 @@ import java.util.List;
  * @param encodedPartition with {@code offset}, the source record from which it derives
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-record LoggedRecord(
+public record LoggedRecord(
         byte[] chunk, int start, int length, int flowIndex, int keyHash, int encodedPartition, long offset) {
+    public ByteBuffer getKey() {
+        ByteReader reader = new ByteReader(chunk, start, length);
+        reader.readVarInt();
+        return ByteBuffer.wrap(reader.readSizedBytes());
+    }
+
+    public RecordLocation getLocation(List<String> sourceNames) {
+        return RecordLocation.decodeLocation(sourceNames, encodedPartition, offset);
+    }
+
     static List<LoggedRecord> splitChunk(byte[] chunk, int flowIndex) {
         List<LoggedRecord> records = new ArrayList<>();
         for (ByteReader reader = new ByteReader(chunk); reader.getRemainingBytes() > 0; ) {

@@ -158,9 +158,13 @@ final class Attempt {
         components.publisher.setStopping(isStopping);
         components.stager.raiseCommonCommit(directive.completed());
         isReplayHeld &= directive.holdsReplay();
+        if (components.replay != null && directive.permitsSecondPass()) {
+            components.replay.permitSecondPass();
+        }
         if (isReplaying && !directive.isReplaying()) {
             isReplaying = false;
             replayEndEpoch = directive.completed().epoch();
+            components.publisher.releaseEpochs(replayEndEpoch);
             components.collector.recordReplayCommit();
             updatePause();
             components.tasks.forEach(task -> task.setReplaying(false));

@@ -99,7 +99,14 @@ final class EpochCollector {
                         : Math.toIntExact(epoch - moved.toWorkerEpoch().getCursor(sender)))
                 .toArray();
         committedAcknowledgment = new EpochAcknowledgment(
-                epoch, placementVersion, moved.positions(), moved.taskWatermarks(), moved.summary(), lags, new long[0]);
+                epoch,
+                placementVersion,
+                moved.positions(),
+                moved.taskWatermarks(),
+                moved.summary(),
+                lags,
+                new long[0],
+                List.of());
     }
 
     private static EpochAcknowledgment getMovedAcknowledgment(ControlMessage.Assignment assignment) {
@@ -203,7 +210,8 @@ final class EpochCollector {
                         .addRecordCounts(replay.skippedCounts())
                         .addRecordCounts(inheritedCounts),
                 takeCursorLags.get(),
-                isReplayCommitted ? new long[0] : replay.positions()));
+                isReplayCommitted ? new long[0] : replay.positions(),
+                replay.deferredKeys()));
         onDurable.accept(checkpoints);
     }
 }

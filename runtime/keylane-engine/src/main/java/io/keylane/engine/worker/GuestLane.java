@@ -1,6 +1,5 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.Environment;
@@ -93,7 +92,7 @@ final class GuestLane {
                     IntStream.range(0, hostContext.taskLoops().size())
                             .mapToObj(index -> new TimedLoop(environment.createLoop("task-guest-" + index)))
                             .toList(),
-                    new EffectBudget(settings.maxEffectBytes(), job.graphs().size(), settings.heapBytes()),
+                    hostContext.effectBudget().createGuestBudget(),
                     settings.withTaskLimits(
                             limits.withStateCacheBytes(Math.max(1, limits.stateCacheBytes() / CACHE_DIVISOR))),
                     hostContext.registry(),

@@ -15,6 +15,7 @@ import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.output.DestinationOverlap;
 import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.DeclaredSource;
+import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import java.nio.charset.StandardCharsets;
@@ -186,14 +187,21 @@ public record PreparedJob(
         for (String argument : sharedArguments) {
             description.append(argument.length()).append(' ').append(argument);
         }
-        return UUID.nameUUIDFromBytes(description.toString().getBytes(StandardCharsets.UTF_8))
-                .toString();
+        return hashText(description.toString());
     }
 
     /** Returns a hash of all that an exchanged record refers to: the order of sources and operators, and the record formats. */
     String computeExchangeFingerprint() {
-        return UUID.nameUUIDFromBytes(describeShape().getBytes(StandardCharsets.UTF_8))
-                .toString();
+        StringBuilder formats = new StringBuilder();
+        for (Operation.Process<?, ?, ?> process : graphs.get(0).getOperations(Operation.Process.class)) {
+            formats.append(process.keySerializer().getKeyFormat()).append('\n');
+            formats.append(process.recordSerializer().getValueFormat()).append('\n');
+        }
+        return EpochVector.joinFingerprint(hashText(describeShape()), hashText(formats.toString()));
+    }
+
+    private static String hashText(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
     }
 
     private String describeShape() {

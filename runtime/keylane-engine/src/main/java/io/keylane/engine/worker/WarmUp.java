@@ -99,7 +99,8 @@ final class WarmUp {
                         false,
                         false,
                         false,
-                        Map.of()),
+                        Map.of(),
+                        false),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

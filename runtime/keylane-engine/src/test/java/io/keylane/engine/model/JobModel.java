@@ -46,6 +46,9 @@ public final class JobModel {
         }
     }
 
+    /** An input record on its way to one key. */
+    public record KeyedOffset(String key, int partition, long offset) {}
+
     private record OperatorKey(String operator, String key) {}
 
     private final Program program;
@@ -124,6 +127,33 @@ public final class JobModel {
         windowsByKey.forEach((key, model) ->
                 model.checkCut(getOperatorWatermark(eventTime, WindowProgram.OPERATOR, getKeyGroup(key)), isAligned));
         return shards.stream().map(this::compactState).toList();
+    }
+
+    /**
+     * Requires that the last checkpoint's state lacks exactly {@code loggedRecords} of the input before its offsets. A window's record has no
+     * output of its own, so the model cannot tell whether it is applied.
+     */
+    public void checkUnappliedRecords(List<KeyedOffset> loggedRecords) {
+        Map<KeyedOffset, Integer> surplusCounts = new HashMap<>();
+        loggedRecords.forEach(logged -> surplusCounts.merge(logged, 1, Integer::sum));
+        keys.forEach((operatorKey, model) -> model.streamPendingRecords()
+                .forEach(record -> surplusCounts.merge(
+                        new KeyedOffset(operatorKey.key(), record.partition(), record.offset()), -1, Integer::sum)));
+        surplusCounts.forEach((record, surplusCount) -> {
+            if (surplusCount < 0) {
+                throw new PromiseViolation(P2, "The offsets cover %s, which is neither applied nor logged", record);
+            } else if (surplusCount > (isWindowRecord(record) ? 1 : 0)) {
+                throw new PromiseViolation(P2, "%s is logged, but is applied or beyond the offsets", record);
+            }
+        });
+    }
+
+    private boolean isWindowRecord(KeyedOffset logged) {
+        return program.features().window() != null
+                && logged.offset() < offsets[logged.partition()]
+                && input.findRecord(logged.partition(), logged.offset())
+                        .filter(record -> WindowProgram.selectKey(record).equals(logged.key()))
+                        .isPresent();
     }
 
     /** A run keeps the states of thousands of checkpoints, which have mostly equal entries. */

@@ -85,6 +85,10 @@ final class KeyModel {
         return watermark;
     }
 
+    Stream<InputRecord> streamPendingRecords() {
+        return pendingRecords.values().stream().flatMap(Queue::stream).map(PendingRecord::record);
+    }
+
     boolean hasPendingRecords() {
         return !pendingRecords.values().stream().allMatch(Queue::isEmpty);
     }

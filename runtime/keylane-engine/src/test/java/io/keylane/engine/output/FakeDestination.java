@@ -33,7 +33,7 @@ public final class FakeDestination implements Destination {
     String systemId = "";
 
     @Nullable
-    RollingPolicy rollingPolicy;
+    public RollingPolicy rollingPolicy;
 
     boolean defersProgress;
 

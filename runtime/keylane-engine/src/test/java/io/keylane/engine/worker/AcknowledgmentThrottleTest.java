@@ -35,7 +35,7 @@ final class AcknowledgmentThrottleTest {
         var positions = Collections.nCopies(positionCount, new SourcePosition("files", 0, "", 0, 0));
         List<EpochAcknowledgment> acknowledgments = LongStream.of(epochs)
                 .mapToObj(epoch -> new EpochAcknowledgment(
-                        epoch, 1, positions, new long[0], EpochSummary.EMPTY, new int[0], new long[0]))
+                        epoch, 1, positions, new long[0], EpochSummary.EMPTY, new int[0], new long[0], List.of()))
                 .toList();
         return throttle.selectAcknowledgments(acknowledgments).stream()
                 .map(EpochAcknowledgment::epoch)

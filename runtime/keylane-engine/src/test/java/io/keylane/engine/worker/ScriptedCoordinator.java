@@ -126,7 +126,8 @@ final class ScriptedCoordinator implements MessageHandler {
                                 false,
                                 false,
                                 false,
-                                Map.of()));
+                                Map.of(),
+                                false));
                 sendMessage(senderName, assignment);
             }
         }

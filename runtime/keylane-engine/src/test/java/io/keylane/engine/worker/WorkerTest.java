@@ -208,7 +208,21 @@ class WorkerTest {
         coordinator.sendMessage(
                 "worker-0",
                 new ControlMessage.WorkerDirective(
-                        1, 0, 1, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0], false, false, false, Map.of()));
+                        1,
+                        0,
+                        1,
+                        0,
+                        CheckpointId.INITIAL,
+                        false,
+                        0,
+                        "",
+                        0,
+                        new int[0],
+                        false,
+                        false,
+                        false,
+                        Map.of(),
+                        false));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);
@@ -247,7 +261,8 @@ class WorkerTest {
                                 false,
                                 false,
                                 false,
-                                Map.of()));
+                                Map.of(),
+                                false));
         coordinator.historyId = 7;
         coordinator.triggeredEpoch = 1;
         cluster.runFor(SETTLE_TIME);

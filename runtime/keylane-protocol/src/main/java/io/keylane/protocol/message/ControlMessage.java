@@ -210,6 +210,7 @@ public sealed interface ControlMessage extends Message {
      * @param taskWatermarks the effective watermark of each of the worker's tasks, in task order
      * @param cursorLags see {@link WorkerEpoch}
      * @param replayPositions see {@link LogReplay}; empty after the replay, or without one
+     * @param deferredKeys likewise, for the logs that this worker replays
      */
     record EpochAcknowledgment(
             long epoch,
@@ -218,10 +219,11 @@ public sealed interface ControlMessage extends Message {
             long[] taskWatermarks,
             EpochSummary summary,
             int[] cursorLags,
-            long[] replayPositions) {
+            long[] replayPositions,
+            List<LogReplay.DeferredKey> deferredKeys) {
         public EpochAcknowledgment withPlacementVersion(int version) {
             return new EpochAcknowledgment(
-                    epoch, version, positions, taskWatermarks, summary, cursorLags, replayPositions);
+                    epoch, version, positions, taskWatermarks, summary, cursorLags, replayPositions, deferredKeys);
         }
 
         public WorkerEpoch toWorkerEpoch() {
@@ -492,6 +494,7 @@ public sealed interface ControlMessage extends Message {
      * @param keepsTasks whether the receiver continues its tasks of the previous attempt, once it has the assignment
      * @param holdsReplay whether the replay waits for the attempt's first commit
      * @param sourceWatermarks for each source with a boundary ahead, the highest watermark of a partition at {@code completed}
+     * @param permitsSecondPass whether the first pass of the {@link LogReplay} is committed
      */
     record WorkerDirective(
             long term,
@@ -507,7 +510,8 @@ public sealed interface ControlMessage extends Message {
             boolean isReplaying,
             boolean keepsTasks,
             boolean holdsReplay,
-            Map<String, Long> sourceWatermarks)
+            Map<String, Long> sourceWatermarks,
+            boolean permitsSecondPass)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);

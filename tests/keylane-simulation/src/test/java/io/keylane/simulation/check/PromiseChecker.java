@@ -13,7 +13,9 @@ import io.keylane.engine.model.Program;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNetwork;
@@ -77,6 +79,10 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                 && hasJobId(response.client().jobId())
                 && response.checkpoint().epoch() > restoredEpoch) {
             staging.recordResponse(senderName, response);
+        } else if (message instanceof ControlMessage.WorkerDirective directive
+                && job != null
+                && directive.jobInstanceId().equals(job.instanceId())) {
+            restarts.recordAlignedEpoch(directive.attempt(), directive.alignedEpoch());
         }
         return message;
     }
@@ -285,6 +291,13 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                 point.getEventTime(),
                 observations,
                 point.findLoggedVector() == null);
+        LogReplay replay = point.findPendingReplay();
+        if (replay != null) {
+            model.checkUnappliedRecords(ExchangeLogModel.listUnappliedRecords(
+                    replay,
+                    (shard, epoch) ->
+                            staging.getExchangeLog(getCommittedEpochs(shard).get(Math.toIntExact(epoch)), shard)));
+        }
         for (int shard = 0; shard < shardCount; shard++) {
             expectedStates.put(new ShardCheckpoint(shard, commits.get(shard)), states.get(shard));
         }

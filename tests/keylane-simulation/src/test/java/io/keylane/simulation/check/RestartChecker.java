@@ -8,7 +8,9 @@ import io.keylane.engine.flow.OverloadException;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.protocol.Failure;
 import java.util.HashSet;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the causes and the number of a job's restarts. A restart would otherwise hide an exception from a bug. */
@@ -26,8 +28,10 @@ public final class RestartChecker {
     private boolean mayRebalance;
     private int attemptCountAfterFaults;
 
-    /** Whether any attempt was a continuation, which requires local recovery. */
-    private boolean hasMovedLane;
+    /** By attempt, the last epoch that its workers were told to align. */
+    private final NavigableMap<Integer, Long> alignedEpochs = new TreeMap<>();
+    /** The continuations that have begun while an aligned epoch may have admitted uncommitted records. */
+    private final Set<Integer> unsafeContinuations = new HashSet<>();
 
     /** Permits the fatal failures whose message contains {@code text}, for a test that causes one. */
     public void expectFatalFailure(String text) {
@@ -43,6 +47,10 @@ public final class RestartChecker {
         burstCount++;
     }
 
+    public void recordAlignedEpoch(int attempt, long epoch) {
+        alignedEpochs.merge(attempt, epoch, Math::max);
+    }
+
     /** From now on, only rebalancing may keep starting attempts, and each must have completed a checkpoint. */
     public void recordEndOfFaults(boolean isBalancingEnabled) {
         haveFaultsEnded = true;
@@ -50,7 +58,11 @@ public final class RestartChecker {
     }
 
     void checkRevision(JobRecord revision) {
-        hasMovedLane |= revision.attempt().isContinuation();
+        if (revision.attempt().isContinuation()
+                && !revision.hasAttemptCompletedCheckpoint()
+                && mayHaveAlignedEpoch(revision)) {
+            unsafeContinuations.add(revision.attempt().number());
+        }
         checkFailure(revision);
         if (haveFaultsEnded
                 && previous != null
@@ -67,6 +79,25 @@ public final class RestartChecker {
         previous = revision;
     }
 
+    /** After a burst, the admission token aligns epochs without the leader. */
+    private boolean mayHaveAlignedEpoch(JobRecord continuation) {
+        return !overloadedAttempts.isEmpty()
+                || alignedEpochs
+                        .subMap(
+                                continuation.attempt().getContinuedAttempt(),
+                                continuation.attempt().number())
+                        .values()
+                        .stream()
+                        .anyMatch(epoch -> epoch > continuation.getCompleted().epoch());
+    }
+
+    /** A failure stays through the attempts that follow it, and is checked at its halt. */
+    private boolean isRestartAfterUnsafeMove(JobRecord revision, Failure failure) {
+        return failure.message().contains("uncommitted records of a moved worker")
+                && (revision.lifecycle().isActive()
+                        || unsafeContinuations.contains(revision.attempt().number()));
+    }
+
     private void checkFailure(JobRecord revision) {
         Lifecycle lifecycle = revision.lifecycle();
         Failure failure = lifecycle.failure();
@@ -80,7 +111,7 @@ public final class RestartChecker {
         boolean isExpected = isOverload
                 ? burstCount > 0 && overloadedAttempts.size() <= burstCount
                 : failure.message().contains(PromiseChecker.INJECTED_FAULT_MARKER)
-                        || (hasMovedLane && failure.message().contains("uncommitted records of a moved worker"));
+                        || isRestartAfterUnsafeMove(revision, failure);
         if (failure.isFatal() || !isExpected) {
             throw new PromiseViolation(
                     P5, "The job is %s: %s", revision.storedLifecycle().phase(), failure);

@@ -66,7 +66,7 @@ public final class StagingObserver {
         for (Segment segment : request.decodeSegments()) {
             byte[] outbox = segment.isPart() ? joinParts(request.checkpoint(), segment) : segment.outbox();
             if (!segment.hasMoreParts()) {
-                shardOutboxes.put(segment.shard(), OutboxCodec.decodeOutbox(outbox));
+                shardOutboxes.put(segment.shard(), outbox);
             }
         }
     }
@@ -100,10 +100,18 @@ public final class StagingObserver {
 
     /** Returns the output of one segment that a completed checkpoint covers. */
     List<Observation> getOutputs(CheckpointId checkpoint, int shard) {
+        return EncodingSink.decodeOutbox(OutboxCodec.decodeOutbox(getOutbox(checkpoint, shard)), Observation::read);
+    }
+
+    byte[] getExchangeLog(CheckpointId checkpoint, int shard) {
+        return OutboxCodec.decodeExchangeLog(getOutbox(checkpoint, shard));
+    }
+
+    private byte[] getOutbox(CheckpointId checkpoint, int shard) {
         byte[] outbox = outboxes.getOrDefault(checkpoint, Map.of()).get(shard);
         if (outbox == null) {
             throw new PromiseViolation(P2, "checkpoint=%s is committed, but shard=%d was not sent", checkpoint, shard);
         }
-        return EncodingSink.decodeOutbox(outbox, Observation::read);
+        return outbox;
     }
 }

@@ -78,7 +78,13 @@ final class LogReplayer {
                             || isStopped.getAsBoolean()
                             || client.describeOutput().checkpoint().isAfter(commit));
             String failure = findFailure.get();
-            if (failure != null && client.describeOutput().isUnaligned()) {
+            if (failure != null && client.describeOutput().isReplayBlocked()) {
+                // An edit needs the output of the replay's last step.
+                Polling.waitUntil(
+                        PROGRESS_TIMEOUT,
+                        () -> client.describeOutput().pendingEpochs().isEmpty());
+                return;
+            } else if (failure != null && client.describeOutput().isUnaligned()) {
                 throw new StartupException("Cannot apply the job's logged records: " + failure);
             } else if (isStopped.getAsBoolean()) {
                 return;

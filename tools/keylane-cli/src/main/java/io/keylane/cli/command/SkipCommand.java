@@ -1,5 +1,6 @@
 package io.keylane.cli.command;
 
+import io.keylane.transfer.edit.RecordSkipper;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -22,9 +23,14 @@ public final class SkipCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        target.runOperation(client -> System.out.printf(
-                "The job skips %s.%n",
-                client.skipRecord(source, partition, offset).describeLocation()));
+        target.runOperation(client -> {
+            RecordSkipper.Result result = RecordSkipper.skipRecord(client, source, partition, offset);
+            System.out.printf("The job skips %s.%n", result.record().describeLocation());
+            if (result.isLogged()) {
+                System.out.println(
+                        "A checkpoint has logged it. If it has also gone to another key or directly to a sink, that effect may be committed.");
+            }
+        });
         return 0;
     }
 }

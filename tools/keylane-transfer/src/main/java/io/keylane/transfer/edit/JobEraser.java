@@ -13,14 +13,17 @@ import io.keylane.transfer.editor.KeyEraser;
 import io.keylane.transfer.editor.ToolReaders;
 import io.keylane.transfer.session.ToolSession;
 import io.keylane.transfer.state.ErasureRequest;
+import io.keylane.transfer.state.ExchangeLogQuery;
 import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Deletes the entries of keys from a job. It pauses the job once per batch of the {@link KeyEraser}, after the search. */
 final class JobEraser {
@@ -34,7 +37,8 @@ final class JobEraser {
     /** Lets the job catch up between two pauses. */
     private static final Duration BATCH_INTERVAL = Duration.ofSeconds(5);
 
-    record Result(ErasureRequest.Deletions deletions, Set<Integer> matchedIndexes) {}
+    /** @param hasLoggedRecords whether unapplied records of the exchange log may create entries of the keys again */
+    record Result(ErasureRequest.Deletions deletions, Set<Integer> matchedIndexes, boolean hasLoggedRecords) {}
 
     private final ClusterClient client;
     private final String jobName;
@@ -42,6 +46,10 @@ final class JobEraser {
     private final Duration timeout;
     private final int keyCount;
     private final ErasureSearch search;
+    private final List<byte[]> operatorKeys;
+    private final boolean hasMapTarget;
+
+    private boolean hasLoggedRecords;
 
     JobEraser(
             ClusterClient client,
@@ -56,6 +64,9 @@ final class JobEraser {
         this.timeout = timeout;
         keyCount = keys.countKeys();
         search = new ErasureSearch(keys, operatorKeys);
+        this.operatorKeys = operatorKeys;
+        hasMapTarget =
+                keys.targets().stream().anyMatch(target -> !target.mapState().isEmpty());
     }
 
     /** Starts the search at {@code checkpoint}. */
@@ -74,7 +85,7 @@ final class JobEraser {
                     "Erased %d entries at checkpoint %s.".formatted(deletion.entryCount(), deletion.checkpoint()));
             startIndex = endIndex;
         }
-        return new Result(deletions, search.listMatchedIndexes());
+        return new Result(deletions, search.listMatchedIndexes(), hasLoggedRecords);
     }
 
     /** Each pin also seals the memtables, so the next round skips what they have now. */
@@ -108,6 +119,7 @@ final class JobEraser {
         PinnedScan.awaitEditableCheckpoint(client);
         return ToolSession.runEdit(client, jobName, timeout, progress, (session, editor, grant) -> {
             requireSameJob(grant.jobId());
+            hasLoggedRecords |= hasLoggedRecords(startIndex, endIndex);
             return session.awaitStep(
                     session.submitStep(
                             () -> KeyEraser.eraseKeys(editor, search, grant.catalog(), startIndex, endIndex, "")
@@ -117,6 +129,17 @@ final class JobEraser {
                     editor::getWaitReason,
                     progress);
         });
+    }
+
+    /** Requires an edit's attempt, in which the log does not change. A record of any key may add a map entry. */
+    private boolean hasLoggedRecords(int startIndex, int endIndex) throws IOException {
+        Set<ByteBuffer> keys = operatorKeys.stream()
+                .limit(endIndex)
+                .skip(startIndex)
+                .map(ByteBuffer::wrap)
+                .collect(Collectors.toSet());
+        return new ExchangeLogQuery(client, client.describeRecoveryPoint())
+                .hasRecord(record -> hasMapTarget || keys.contains(record.getKey()));
     }
 
     /** @throws StartupException if another job has taken the name, and so may have the keys again */

@@ -150,6 +150,10 @@ public final class StateEraser {
                     "the state that a backfill creates from the sources %s. Repeat the command when it has finished"
                             .formatted(backfillSources));
         }
+        if (result.hasLoggedRecords()) {
+            failures.add(
+                    "the state that the logged records of a failing key create. Repeat the command when the job has passed the failing record");
+        }
         if (!failures.isEmpty()) {
             throw new StartupException("The keys are erased from the job, but may remain in "
                     + String.join(".%nThey may also remain in ".formatted(), failures));

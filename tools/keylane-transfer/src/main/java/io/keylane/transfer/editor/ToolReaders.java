@@ -15,9 +15,18 @@ public final class ToolReaders {
 
     /** The reader becomes the handler of the transport, and runs on the main loop. */
     public static PageReader openReader(Environment environment, PinnedCheckpoint checkpoint, ClientSettings settings) {
+        return openReader(environment, checkpoint, checkpoint.checkpoint().attempt(), settings);
+    }
+
+    /** Likewise for the exchange log. It is immutable, so the reader names an attempt that none fences. */
+    public static PageReader openLogReader(Environment environment, PinnedCheckpoint checkpoint) {
+        return openReader(environment, checkpoint, Integer.MAX_VALUE, ClientSettings.DEFAULT);
+    }
+
+    private static PageReader openReader(
+            Environment environment, PinnedCheckpoint checkpoint, int attempt, ClientSettings settings) {
         checkpoint.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
-        var client = new StorageMessage.Client(
-                checkpoint.jobId(), checkpoint.checkpoint().attempt(), TOOL_CLIENT_INDEX);
+        var client = new StorageMessage.Client(checkpoint.jobId(), attempt, TOOL_CLIENT_INDEX);
         var reader = new PageReader(
                 new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings),
                 checkpoint.placement());

@@ -123,6 +123,7 @@ public record SavepointExporter(SavepointStorage storage, JobGraph graph, Path o
                 manifest.keyGroupWatermarks(),
                 EventTimeState.resolveState(manifest.eventTime(), manifest.keyGroupWatermarks()),
                 Objects.requireNonNullElse(manifest.formerPartitionCounts(), Map.of()),
-                SavedSkip.selectRecords(manifest.listSkips(), manifest.sourceOffsets()));
+                SavedSkip.selectRecords(manifest.listSkips(), manifest.sourceOffsets()),
+                null);
     }
 }

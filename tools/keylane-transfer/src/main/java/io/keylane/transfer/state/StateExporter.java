@@ -56,13 +56,12 @@ public final class StateExporter {
         runPinned(output, false, query -> query.writeAllEntries(this::findPendingOutput));
     }
 
-    /** Writes one JSON object with the header's fields and the {@code entries} of one key. It lacks logged records only if one of them fails the job. */
+    /** Writes one JSON object with the header's fields and the {@code entries} of one key. */
     public void exportKey(String operator, String keyText, OutputStream output) throws IOException {
-        PinnedCheckpoint pin = runPinned(output, true, query -> query.writeKeyEntries(operator, keyText));
-        OutputResponse last = client.describeOutput();
-        if (last.isUnaligned() && last.checkpoint().equals(pin.checkpoint())) {
-            System.err.println("A logged record fails the job, so this state may lack records before source_offsets.");
-        }
+        runPinned(
+                output,
+                true,
+                query -> query.writeKeyEntries(operator, keyText, new ExchangeLogQuery(client, query.getCheckpoint())));
     }
 
     /** Returns {@link ExportHeader#pendingOutputEpochs}, after a running job has had time to publish. */
@@ -85,9 +84,8 @@ public final class StateExporter {
     }
 
     /** Output from two checkpoints is never mixed. */
-    private PinnedCheckpoint runPinned(OutputStream output, boolean acceptsBlockedReplay, QueryAction action)
-            throws IOException {
-        return PinnedScan.runScan(client, acceptsBlockedReplay, scanner -> {
+    private void runPinned(OutputStream output, boolean acceptsBlockedReplay, QueryAction action) throws IOException {
+        PinnedScan.runScan(client, acceptsBlockedReplay, scanner -> {
             var deferredOutput = new DeferredOutput(output);
             JsonGenerator generator = ValueJson.MAPPER.createGenerator(deferredOutput);
             try {

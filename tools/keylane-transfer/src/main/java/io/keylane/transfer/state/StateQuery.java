@@ -2,6 +2,7 @@ package io.keylane.transfer.state;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.chain.StoredFragmentWatermarks;
@@ -31,6 +32,7 @@ final class StateQuery {
     private final CheckpointScanner scanner;
     private final PinnedCheckpoint checkpoint;
     private final List<StateFormat> formats;
+    private final List<String> sourceNames;
     private final JsonGenerator generator;
 
     StateQuery(CheckpointScanner scanner, JobGraph graph, JsonGenerator generator) {
@@ -38,6 +40,7 @@ final class StateQuery {
         this.checkpoint = scanner.getCheckpoint();
         this.formats = StateFormat.listFormats(graph, checkpoint.catalog());
         StateFormat.requireAllFields(formats, checkpoint.catalog());
+        this.sourceNames = graph.listSourceNames();
         this.generator = generator;
     }
 
@@ -83,8 +86,8 @@ final class StateQuery {
         }
     }
 
-    /** Writes one object with the key's entries. {@code keyText} is a string key itself, and otherwise JSON. */
-    void writeKeyEntries(String operator, String keyText) throws IOException {
+    /** Writes one object with the key's entries, whose offsets end before its first unapplied record in {@code log}. {@code keyText} is a string key itself, and otherwise JSON. */
+    void writeKeyEntries(String operator, String keyText, ExchangeLogQuery log) throws IOException {
         List<StateFormat> operatorFormats = StateFormat.selectOperator(formats, operator);
         List<StateSchema> storedSchemas = checkpoint.catalog().schemas();
         operatorFormats.stream()
@@ -95,6 +98,10 @@ final class StateQuery {
         generator.writeStartObject();
         JsonNode header = ValueJson.MAPPER.valueToTree(
                 ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats, null, null, null));
+        List<Long> appliedOffsets = log.listAppliedOffsets(key, sourceNames);
+        for (int index = 0; index < appliedOffsets.size(); index++) {
+            ((ObjectNode) header.get("source_offsets").get(index)).put("offset", appliedOffsets.get(index));
+        }
         for (Map.Entry<String, JsonNode> field : header.properties()) {
             if (!Set.of(
                             "key_group_watermarks",
@@ -136,6 +143,10 @@ final class StateQuery {
             entry.readEntry(new ByteReader(page));
             stored.addCell(shard, new ByteReader(page, entry.getCellOffset(), page.length - entry.getCellOffset()));
         }
+    }
+
+    PinnedCheckpoint getCheckpoint() {
+        return checkpoint;
     }
 
     private EventTimeState readEventTime() throws IOException {

@@ -408,6 +408,7 @@ class ImportGuardTest {
                 instanceId.equals(IMPORTED_ID),
                 false,
                 List.of(),
+                false,
                 false);
     }
 

@@ -38,7 +38,8 @@ class SavepointSourceTest {
             new long[SHARD_COUNT],
             EventTimeState.INITIAL,
             Map.of(),
-            List.of());
+            List.of(),
+            null);
 
     @TempDir
     Path directory;

@@ -44,7 +44,8 @@ class CheckpointScannerTest {
             LongStream.range(0, SHARD_COUNT).toArray(),
             new EventTimeState(List.of(), SHARD_COUNT),
             Map.of(),
-            List.of());
+            List.of(),
+            null);
 
     /** Every shard has these entries. */
     private final NavigableMap<byte[], Long> expiryByKey = new TreeMap<>(Arrays::compareUnsigned);

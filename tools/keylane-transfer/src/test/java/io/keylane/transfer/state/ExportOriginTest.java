@@ -103,7 +103,8 @@ class ExportOriginTest {
                 new long[1],
                 EventTimeState.INITIAL,
                 Map.of(),
-                List.of(SKIPPED));
+                List.of(SKIPPED),
+                null);
         return ValueJson.MAPPER
                 .valueToTree(ExportHeader.describeCheckpoint(pin, pin.eventTime(), List.of(), 0L, null, List.of()))
                 .toString();

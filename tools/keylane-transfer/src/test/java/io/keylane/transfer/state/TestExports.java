@@ -102,7 +102,8 @@ public final class TestExports {
                 watermarks.keyGroupWatermarks(),
                 watermarks.eventTime(),
                 Map.of(),
-                List.of());
+                List.of(),
+                null);
     }
 
     static ObjectNode exportHeader(StateCatalog catalog, JobWatermarks watermarks) {

@@ -338,7 +338,10 @@ public final class CheckpointTracker {
                                 .reduce(LogReplay::mergePositions)
                                 .orElseThrow()
                         : new long[0],
-                defersTakeover);
+                defersTakeover,
+                acknowledgments.stream()
+                        .flatMap(acknowledgment -> acknowledgment.deferredKeys().stream())
+                        .toList());
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */

@@ -168,6 +168,7 @@ public final class PinLeases {
                 point.keyGroupWatermarks(),
                 point.getEventTime(),
                 job.attempt().formerPartitionCounts(),
-                job.skippedRecords());
+                job.skippedRecords(),
+                point.findPendingReplay());
     }
 }

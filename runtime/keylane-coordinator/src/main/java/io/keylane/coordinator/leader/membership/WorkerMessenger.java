@@ -105,7 +105,8 @@ public final class WorkerMessenger {
                                 && !job.hasAttemptCompletedCheckpoint()
                                 && session.isMemberOf(job),
                         job != null && job.isReplayHeld(),
-                        job == null ? Map.of() : computeSourceWatermarks(job)));
+                        job == null ? Map.of() : computeSourceWatermarks(job),
+                        job != null && job.permitsSecondReplayPass()));
     }
 
     private static Map<String, Long> computeSourceWatermarks(JobRecord job) {

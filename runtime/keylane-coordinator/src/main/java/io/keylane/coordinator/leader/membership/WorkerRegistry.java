@@ -140,7 +140,7 @@ public final class WorkerRegistry {
     public @Nullable WorkerSession findReplayTool(JobRecord job) {
         return sessions.values().stream()
                 .filter(session -> session.isReplayTool && session.isAdmitted && !session.isKnownTo(job))
-                .filter(tool -> !job.recoveryPoint().isAligned() && !hasResumingWorker(job))
+                .filter(tool -> !job.recoveryPoint().isAligned() && canReplayLog(tool, job) && !hasResumingWorker(job))
                 .findFirst()
                 .orElse(null);
     }
@@ -271,7 +271,7 @@ public final class WorkerRegistry {
             decideToolAdmission(session, job);
             return;
         }
-        if (job != null && job.lifecycle().needsNewWorker() && !session.isKnownTo(job)) {
+        if (job != null && job.getWorkerLifecycle().needsNewWorker() && !session.isKnownTo(job)) {
             refuseSupersededWorkers(session, job);
         }
         int taskCount = registration.taskCount();
@@ -332,14 +332,16 @@ public final class WorkerRegistry {
 
     /** The replay runs the job's functions and publishes their output, so the command must not bring another version. */
     private void decideToolAdmission(WorkerSession tool, @Nullable JobRecord job) {
-        String fingerprint = job == null ? "" : job.attempt().graphFingerprint();
-        tool.isAdmitted =
-                (fingerprint.isEmpty() || fingerprint.equals(tool.graphFingerprint)) && canReadExchangeLog(tool, job);
+        tool.isAdmitted = job == null || job.recoveryPoint().isAligned() || canReplayLog(tool, job);
         if (!tool.isAdmitted) {
             refuseWorker(
                     tool,
                     "The job's code or arguments differ from those of its last workers. Start one of these workers, or use their class path");
         }
+    }
+
+    private static boolean canReplayLog(WorkerSession tool, JobRecord job) {
+        return job.getLastGraphFingerprint().equals(tool.graphFingerprint) && canReadExchangeLog(tool, job);
     }
 
     /** Stored output names its destinations by their indexes, and a deferring command may have stored no progress that maps them. */
@@ -353,7 +355,7 @@ public final class WorkerRegistry {
         EpochVector vector = job == null ? null : job.recoveryPoint().findLoggedVector();
         return vector == null
                 || session.registration == null
-                || vector.exchangeFingerprint().equals(session.registration.exchangeFingerprint());
+                || vector.isReadableWith(session.registration.exchangeFingerprint());
     }
 
     /** The idle processes of a stopped or failed job give way to a new process with another version or destination. */

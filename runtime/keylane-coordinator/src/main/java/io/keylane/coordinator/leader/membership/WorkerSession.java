@@ -69,7 +69,7 @@ public final class WorkerSession {
 
     /** Returns whether the process ran before {@code job} stopped or failed, and so does not resume it. */
     public boolean isKnownTo(JobRecord job) {
-        return job.lifecycle()
+        return job.getWorkerLifecycle()
                 .formerWorkers()
                 .includesProcess(incarnation, registration != null && registration.hasHadAssignment());
     }
@@ -94,6 +94,9 @@ public final class WorkerSession {
         return graphFingerprint.equals(other.graphFingerprint)
                 && (registration == null
                         || other.registration == null
-                        || registration.schemas().equals(other.registration.schemas()));
+                        || (registration.schemas().equals(other.registration.schemas())
+                                && registration
+                                        .exchangeFingerprint()
+                                        .equals(other.registration.exchangeFingerprint())));
     }
 }
