@@ -50,6 +50,7 @@ All three need a fact that a repeated request cannot restore. We had assumed tha
 Only the last was built. Announcements stay: the reads of a collection are no snapshot, so both can miss an object that passes from one savepoint to another.
 Without an announcement, a loss takes two such transfers of one object, each with the deletion of its former holder and each within one of the two reads, while the bucket refuses the collection's write and accepts theirs. A quota refuses all of them.
 
+A creation, its repetition, an increment, an erasure, deletions and late completions gave the expected results on MinIO 2025-01-20 and SeaweedFS too. Amazon S3 was not tested.
 S3Proxy 4.4.0 does not order an abortion against a completion that has begun, so a creation still checks its runs after the manifest.
 
 `SharedStorePropertyTest` passed 700 seeds; its attempts are wrongly taken for ended or running half of the time. `BucketRaceTest` failed for each of seven planted bugs: no check of the former holder, of `isShareable` or of the open upload;

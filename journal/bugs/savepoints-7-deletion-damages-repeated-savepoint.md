@@ -24,4 +24,4 @@ The fix had also made `savepoint delete` depend on a write, so it freed nothing 
 
 The script refuses a PUT whose path ends in `manifest.json`. The part's request has a query, so its "interrupted" savepoint is now complete, and the script races the deletion of that one.
 
-**Cost.** About ten more requests per savepoint. Two commands that commit one name at the same moment can both fail. The runs of a savepoint that 0.4.0 left interrupted are copied again, and so are those of a base that is deleted before the increment has referenced them.
+**Cost.** About ten more requests and one more collection per savepoint. Two commands that commit one name at the same moment can both fail. The runs of a savepoint that 0.4.0 left interrupted are copied again, and so are those of a base that is deleted before the increment has referenced them.

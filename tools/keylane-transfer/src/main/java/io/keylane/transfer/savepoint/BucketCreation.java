@@ -75,6 +75,8 @@ final class BucketCreation extends BucketUpdate {
      */
     Map<String, Long> beginAttempt(PinnedRuns pin) throws IOException {
         Map<ObjectName, References> earlier = readAllReferences();
+        // A command that was killed after it had deleted references has left their runs.
+        tryCleanUp(pool::collectGarbage);
         if (earlier.isEmpty()) {
             openAttempt(pin.getCheckpoint());
             return Map.of();

@@ -97,11 +97,14 @@ class BucketRaceTest {
         SavepointStorage base = store.openStorage("job/sunday");
         TestSavepoints.createSavepoint(base, null, RUN);
         SavepointBase baseRuns = SavepointBase.readBase(base);
-        assertThatThrownBy(delayRunDeletion(false, "job/sunday")::deleteSavepoint)
-                .hasMessage("No response");
+        MemoryObjectStore overtaken = wrapStore(store, "?uploads", write -> {
+            assertThatThrownBy(delayRunDeletion(false, "job/sunday")::deleteSavepoint)
+                    .hasMessage("No response");
+            write.run();
+        });
 
         if (isKilled) {
-            MemoryObjectStore killer = wrapStore(store, "keylane-references-", write -> {
+            MemoryObjectStore killer = wrapStore(overtaken, "keylane-references-", write -> {
                 write.run();
                 throw new ObjectStoreException("Killed");
             });
@@ -109,7 +112,7 @@ class BucketRaceTest {
                     wrapStore(killer, "keylane-references-", Runnable::run).openStorage("job/monday");
             assertThatThrownBy(() -> commitIncrement(killed, baseRuns)).hasMessage("Killed");
         }
-        commitIncrement(savepoint, baseRuns);
+        commitIncrement(overtaken.openStorage("job/monday"), baseRuns);
         delayedWrites.forEach(Runnable::run);
 
         assertThat(TestSavepoints.restoreKeys(savepoint)).isEqualTo(Set.copyOf(RUN.keys()));
@@ -214,6 +217,17 @@ class BucketRaceTest {
 
         assertThat(listRunNames())
                 .containsExactly(earlier.runs().listObjectNames().get(1));
+    }
+
+    @Test
+    void deletesRunsOfInterruptedDeletionBeforeItWrites() throws IOException {
+        interruptSavepoint(savepoint, 1, RUN, TestSavepoints.createRun("outdated"));
+        assertThatThrownBy(delayRunDeletion(false, "job/monday")::deleteSavepoint)
+                .hasMessage("No response");
+
+        interruptSavepoint(createClientWithQuota(1).openStorage("job/monday"), 3);
+
+        assertThat(listRunNames()).isEmpty();
     }
 
     @Test
