@@ -3,6 +3,7 @@ package io.keylane.testing;
 import io.keylane.api.Job;
 import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.planning.CatalogPlanner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.RecoveryPoint;
@@ -173,6 +174,10 @@ final class HarnessCluster {
         } while (!point.isFinished());
     }
 
+    StatusResponse getStatus() {
+        return coordinator.getLeader().getStatus(null);
+    }
+
     List<RecordCount> getRecordCounts() {
         return Objects.requireNonNull(findJob()).recoveryPoint().getRecordCounts();
     }
@@ -210,10 +215,7 @@ final class HarnessCluster {
                     && job.getCompleted().attempt() > replacedAttempt;
         };
         if (!simulation.tryRunUntil(hasCheckpoint, PROGRESS_TIMEOUT)) {
-            errors.recordError(
-                    "The job makes no progress: "
-                            + coordinator.getLeader().getStatus(null).reason(),
-                    null);
+            errors.recordError("The job makes no progress: " + getStatus().reason(), null);
         }
         errors.throwIfFailed();
         return Objects.requireNonNull(findJob()).recoveryPoint();

@@ -238,6 +238,7 @@ final class ScriptedWorker implements MessageHandler {
                 drainedEpoch < triggeredEpoch,
                 alignments,
                 true,
+                null,
                 null);
     }
 

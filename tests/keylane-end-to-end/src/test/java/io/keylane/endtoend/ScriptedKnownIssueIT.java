@@ -20,7 +20,6 @@ class ScriptedKnownIssueIT {
     @KnownIssue("The README's known issues describe each id.")
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
-            listed-7, listed/invalid_history_row_stops_job.py
             broadcast-7, broadcast/service_outage_stops_output.py
             erasure-9, erasure/erasure_of_crashed_job_waits.py
             listed-8, listed/unassigned_worker_resumes_stopped_job.py

@@ -12,6 +12,7 @@ import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.flow.ReplayMarks;
+import io.keylane.engine.source.BackfillSuspension;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
@@ -92,7 +93,8 @@ final class SimulatedWorker {
                     new ReplayMarks(),
                     new RetainedCaches(),
                     new CallSlots(),
-                    List.of());
+                    List.of(),
+                    new BackfillSuspension(List.of()));
             tasks.add(new TaskFactory(
                             index,
                             assignment,

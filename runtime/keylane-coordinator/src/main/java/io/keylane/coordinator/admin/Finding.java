@@ -32,6 +32,7 @@ public record Finding(Cause cause, List<String> nodes, String description) {
         CALLS_SLOW("Slow"),
         CHECKPOINT_SLOW("Slow"),
         WATERMARK_STUCK("Stuck"),
+        BACKFILL_SUSPENDED("Degraded"),
         WORKER_DOWN("Degraded"),
         WORKER_EXCLUDED("Degraded"),
         STORAGE_DOWN("Degraded"),

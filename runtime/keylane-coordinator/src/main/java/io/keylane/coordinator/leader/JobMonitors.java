@@ -189,7 +189,8 @@ final class JobMonitors {
                         session.health.connectorOutage,
                         session.health.report == null ? List.of() : session.health.report.unreachableNodes(),
                         session.isMemberOf(job) ? session.health.findSample() : null,
-                        session.exclusion == null ? "" : session.exclusion.description()))
+                        session.exclusion == null ? "" : session.exclusion.description(),
+                        session.health.backfillFailure))
                 .toList();
     }
 

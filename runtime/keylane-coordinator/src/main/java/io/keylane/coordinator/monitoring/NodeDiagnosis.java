@@ -8,11 +8,13 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.StorageNodeStatus;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
+import io.keylane.protocol.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -63,6 +65,11 @@ record NodeDiagnosis(
                 .filter(outage -> !outage.isEmpty())
                 .distinct()
                 .forEach(outage -> addConnectorOutage(outage, findings));
+        workers.stream()
+                .map(WorkerObservation::backfillFailure)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(failure -> findings.add(describeSuspension(failure)));
         Set<String> liveNodes = listLiveNodes();
         for (WorkerObservation worker : workers) {
             if (!worker.exclusion().isEmpty()) {
@@ -77,6 +84,18 @@ record NodeDiagnosis(
                     findings);
         }
         return findings;
+    }
+
+    private static Finding describeSuspension(Failure failure) {
+        String skipCommand = failure.formatSkipCommand();
+        return Cause.BACKFILL_SUSPENDED.createFinding(
+                List.of(),
+                "the backfill from source='%s' is suspended: %s. %s. To read corrected input, rename the state",
+                failure.operator(),
+                failure.message(),
+                skipCommand.isEmpty()
+                        ? "Remove the cause, and restart a worker"
+                        : "Run '%s', or give the backfill dead letters".formatted(skipCommand));
     }
 
     private Set<String> findLostWorkers(Map<String, Incident> lastIncidents) {

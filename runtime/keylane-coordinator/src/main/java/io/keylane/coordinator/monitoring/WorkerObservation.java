@@ -1,5 +1,6 @@
 package io.keylane.coordinator.monitoring;
 
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,4 +16,5 @@ public record WorkerObservation(
         String connectorOutage,
         List<String> unreachableNodes,
         @Nullable ProcessorSample processor,
-        String exclusion) {}
+        String exclusion,
+        @Nullable Failure backfillFailure) {}

@@ -9,6 +9,7 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.SourceRemovals;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -149,7 +150,9 @@ public final class PositionPlanner {
                 SourcePosition position =
                         stored.getOrDefault(start.source(), Map.of()).get(start.partition());
                 if (position != null && !position.matchesIdentity(start.identity())) {
-                    return createReplacementFailure(position, start.identity());
+                    if (!isSuspendable(start.source())) {
+                        return createReplacementFailure(position, start.identity());
+                    }
                 } else if (!stored.containsKey(start.source())) {
                     Failure rename = findRenamedSource(worker, start);
                     if (rename != null) {
@@ -161,6 +164,24 @@ public final class PositionPlanner {
         return null;
     }
 
+    /**
+     * Returns whether the tasks suspend {@code source} if its input was replaced, so that the live input continues. It must have no
+     * other partitions, which the attempt would store, and an unended one, which keeps its backfill unfinished.
+     */
+    private boolean isSuspendable(String source) {
+        Map<Integer, SourcePosition> positions = stored.getOrDefault(source, Map.of());
+        return isBackfillSource(source)
+                && positions
+                        .keySet()
+                        .equals(found.getOrDefault(source, Map.of()).keySet())
+                && positions.values().stream().anyMatch(position -> !position.hasEnded());
+    }
+
+    /** The workers must still declare the backfill, since they read an ordinary source of that name without a check. */
+    private boolean isBackfillSource(String source) {
+        return StateSchema.isBackfillSource(workers.get(0).schemas(), source);
+    }
+
     private Failure createReplacementFailure(SourcePosition position, String identity) {
         String message = ("The input of source='%s' was replaced: partition=%d has identity='%s', but the"
                         + " checkpointed offset=%d belongs to identity='%s'")
@@ -169,6 +190,9 @@ public final class PositionPlanner {
                 ? ". To read entirely other input under this removed source's name, discard its offsets with worker.confirmed-removals="
                         + position.source()
                 : "";
+        if (isBackfillSource(position.source())) {
+            remedy += ". Restore that input, or rename the state to repeat its backfill";
+        }
         return new Failure(true, message + remedy, position.source(), position.partition(), position.offset());
     }
 

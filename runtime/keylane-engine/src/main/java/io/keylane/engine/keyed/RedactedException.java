@@ -24,7 +24,7 @@ public final class RedactedException extends RuntimeException {
     private static final String HIDDEN_MESSAGE = "[hidden; see worker.show-exception-messages]";
     private static final Pattern KEYLANE_CLASS =
             Pattern.compile("io\\.keylane\\.(api|engine|protocol|json|avro|protobuf"
-                    + "|files|kafka|node|worker|store|storage|coordinator)\\..*");
+                    + "|files|parquet|kafka|node|worker|store|storage|coordinator)\\..*");
     private static final Pattern JDK_CLASS = Pattern.compile("(java|javax|jdk|sun|com\\.sun)\\..*");
     private static final Pattern CLIENT_CLASS =
             Pattern.compile("org\\.apache\\.(kafka\\.(?!.*[sS]erializ)(clients|common)|ratis)\\..*");

@@ -13,12 +13,14 @@ import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Limits the rate of one source of a backfill, so that live records keep their latency. Thread ownership: the task's loop. */
+/** Limits the rate of one source of a backfill, so that live records keep their latency, and suspends it at invalid input. Thread ownership: the task's loop. */
 final class BackfillReader extends ForwardingReader<Object> {
     /** Unused time accumulates up to this limit. */
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final SourceReader<Object> reader;
+    private final SourceInput input;
+    private final BackfillSuspension suspension;
     private final EventLoop loop;
     private final Runnable wakeUp;
     private final long nanosPerRecord;
@@ -27,13 +29,21 @@ final class BackfillReader extends ForwardingReader<Object> {
     private long usedNanos;
 
     private boolean isWakeUpScheduled;
+    private boolean isSuspended;
 
-    BackfillReader(SourceReader<Object> reader, int maxRate, EventLoop loop, Runnable wakeUp) {
+    BackfillReader(
+            SourceReader<Object> reader,
+            SourceInput input,
+            BackfillSuspension suspension,
+            EventLoop loop,
+            Runnable wakeUp) {
         super(reader);
         this.reader = reader;
+        this.input = input;
+        this.suspension = suspension;
         this.loop = loop;
         this.wakeUp = wakeUp;
-        nanosPerRecord = Math.max(1, TimeUnit.SECONDS.toNanos(1) / maxRate);
+        nanosPerRecord = Math.max(1, TimeUnit.SECONDS.toNanos(1) / input.backfillRate);
         usedNanos = loop.getNanos();
     }
 
@@ -73,11 +83,14 @@ final class BackfillReader extends ForwardingReader<Object> {
 
     @Override
     public int pollRecords(SourceOutput<Object> output, int maxRecordCount) {
+        if (isSuspended) {
+            return 0;
+        }
         long nowNanos = loop.getNanos();
         usedNanos = nowNanos - Math.min(nowNanos - usedNanos, Math.max(MAX_BURST_NANOS, nanosPerRecord));
         long permitCount = (nowNanos - usedNanos) / nanosPerRecord;
         if (permitCount > 0) {
-            int recordCount = reader.pollRecords(output, (int) Math.min(maxRecordCount, permitCount));
+            int recordCount = pollOrSuspend(output, (int) Math.min(maxRecordCount, permitCount));
             usedNanos += recordCount * nanosPerRecord;
             return recordCount;
         } else if (!isWakeUpScheduled) {
@@ -88,6 +101,20 @@ final class BackfillReader extends ForwardingReader<Object> {
             });
         }
         return 0;
+    }
+
+    private int pollOrSuspend(SourceOutput<Object> output, int maxRecordCount) {
+        try {
+            return reader.pollRecords(output, maxRecordCount);
+        } catch (RuntimeException exception) {
+            isSuspended =
+                    suspension.suspendAfterFailure(input.operation.name(), exception, input.hasUnhandledRejection);
+            if (!isSuspended) {
+                throw exception;
+            }
+            // The poll may have emitted records before it failed.
+            return 1;
+        }
     }
 
     /** Its backlog is no lag of the job. */

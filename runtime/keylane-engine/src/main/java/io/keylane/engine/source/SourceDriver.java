@@ -58,6 +58,7 @@ public final class SourceDriver {
     private final OutboxTarget outboxTarget;
     private final TaskClock clock;
     private final RecordCounter counter;
+    private final BackfillSuspension backfillSuspension;
     private final List<SourceInput> inputs = new ArrayList<>();
 
     /** The task's partitions that begin beyond the next boundary of their source. */
@@ -89,7 +90,9 @@ public final class SourceDriver {
             Epoch firstEpoch,
             OutboxTarget outboxTarget,
             TaskClock clock,
-            RecordCounter counter) {
+            RecordCounter counter,
+            BackfillSuspension backfillSuspension) {
+        this.backfillSuspension = backfillSuspension;
         this.taskIndex = taskIndex;
         this.assignment = assignment;
         this.idlePartitions = idlePartitions;
@@ -165,13 +168,19 @@ public final class SourceDriver {
             return;
         }
         for (SourceInput input : inputs) {
+            if (input.backfillRate > 0
+                    && backfillSuspension.suspendIfReplaced(input.operation.name(), assignment.partitions())) {
+                input.reader = new EmptyReader();
+                continue;
+            }
             List<PartitionOffset> offsets = input.partitions.values().stream()
                     .filter(state -> !state.start.hasEnded())
                     .map(SourcePartition::getNextOffset)
                     .toList();
             SourceReader<Object> reader = input.operation.source().openReader(offsets, wakeUp);
-            input.reader =
-                    input.backfillRate == 0 ? reader : new BackfillReader(reader, input.backfillRate, loop, wakeUp);
+            input.reader = input.backfillRate == 0
+                    ? reader
+                    : new BackfillReader(reader, input, backfillSuspension, loop, wakeUp);
             offsets.forEach(start -> Objects.requireNonNull(input.partitions.get(start.partition())).generation =
                     () -> reader.getGeneration(start.partition()));
         }

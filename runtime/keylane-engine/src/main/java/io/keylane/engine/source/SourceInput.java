@@ -40,6 +40,9 @@ final class SourceInput implements SourceOutput<Object> {
     /** Bounds the event times of the records that were read without {@code withEventTime}. */
     private long maxUntimedMillis = Long.MIN_VALUE;
 
+    /** Whether {@link #rejectRecord} has thrown its failure, without any effect of that record. */
+    boolean hasUnhandledRejection;
+
     volatile @Nullable SourceReader<Object> reader;
 
     Predicate<SourcePartition> pauseCondition = partition -> false;
@@ -109,6 +112,7 @@ final class SourceInput implements SourceOutput<Object> {
         } else {
             try {
                 if (!rejectionHandler.handleFailure(input, failure)) {
+                    hasUnhandledRejection = true;
                     throw failure;
                 }
             } catch (Throwable exception) {

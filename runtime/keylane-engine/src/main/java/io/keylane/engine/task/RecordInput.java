@@ -63,7 +63,8 @@ final class RecordInput {
                 epochs.getOpenEpoch(),
                 outboxTarget,
                 parts.clock,
-                state.counter);
+                state.counter,
+                environment.backfillSuspension());
         state.watermarks.addInputListener(sources::setJobWatermark);
         var admission =
                 new SourceAdmission(environment.largeRecords().getTokenRing(), sources, () -> loop.execute(onProgress));

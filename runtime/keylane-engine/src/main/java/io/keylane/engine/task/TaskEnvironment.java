@@ -6,6 +6,7 @@ import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.keyed.VersionedTable;
+import io.keylane.engine.source.BackfillSuspension;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -24,4 +25,5 @@ public record TaskEnvironment(
 
         RetainedCaches caches,
         CallSlots callSlots,
-        List<VersionedTable> broadcastTables) {}
+        List<VersionedTable> broadcastTables,
+        BackfillSuspension backfillSuspension) {}

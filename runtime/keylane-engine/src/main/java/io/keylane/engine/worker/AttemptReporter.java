@@ -40,7 +40,12 @@ final class AttemptReporter {
                         && !components.collector.isNextEpochStaged(),
                 attempt.createAlignmentReports(),
                 hasTaskInState(SourceState.CAUGHT_UP) && !hasTaskInState(SourceState.BACKLOG),
-                components.publisher.findDeferralCause());
+                components.publisher.findDeferralCause(),
+                components.tasks.stream()
+                        .map(TaskHandle::findBackfillFailure)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null));
     }
 
     private boolean hasTaskInState(SourceState state) {

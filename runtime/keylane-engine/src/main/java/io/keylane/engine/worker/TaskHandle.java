@@ -4,10 +4,12 @@ import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.flow.LargeRecordBudget;
+import io.keylane.engine.source.BackfillSuspension;
 import io.keylane.engine.task.SourceState;
 import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskListener;
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -27,6 +29,7 @@ final class TaskHandle {
     private final EventLoop loop;
     private final TaskGroup group;
     private final PhaseRecorder phases;
+    private final BackfillSuspension backfillSuspension;
 
     /** Written on the task's loop. Null before the task has started and after it has closed. */
     private volatile @Nullable TaskInput running;
@@ -47,6 +50,7 @@ final class TaskHandle {
         this.taskIndex = taskIndex;
         this.group = group;
         loop = group.getLoop();
+        backfillSuspension = new BackfillSuspension(context.job().startPositions());
         group.executeOnThread(() -> createTask(listeners, largeRecords), false);
     }
 
@@ -126,6 +130,11 @@ final class TaskHandle {
         return target == null ? List.of() : target.getKeyReports();
     }
 
+    @Nullable
+    Failure findBackfillFailure() {
+        return backfillSuspension.findCause();
+    }
+
     SourceState getSourceState() {
         TaskInput target = running;
         return target == null ? SourceState.BACKLOG : target.getSourceState();
@@ -182,7 +191,8 @@ final class TaskHandle {
                 context.replayMarks(),
                 context.caches().get(slotIndex),
                 new CallSlots(),
-                context.broadcasts().getTables());
+                context.broadcasts().getTables(),
+                backfillSuspension);
         var factory = new TaskFactory(
                 taskIndex,
                 assignment,

@@ -562,6 +562,7 @@ public final class Worker implements MessageHandler {
                         false,
                         Map.of(),
                         false,
+                        null,
                         null);
     }
 }

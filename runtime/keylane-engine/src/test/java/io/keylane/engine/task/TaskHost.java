@@ -8,6 +8,7 @@ import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.LargeRecordBudget;
+import io.keylane.engine.source.BackfillSuspension;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -65,7 +66,8 @@ final class TaskHost {
                 cluster.replayMarks.get(),
                 new RetainedCaches(),
                 new CallSlots(),
-                List.of());
+                List.of(),
+                new BackfillSuspension(List.of()));
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
         for (ExchangeEnd end : exchangeEnds) {

@@ -251,6 +251,7 @@ public sealed interface ControlMessage extends Message {
      * @param alignments by source
      * @param isCaughtUp whether it reads partitions, and has no backlog in any
      * @param outputFailure why it publishes nothing more, although its tasks continue; see {@link AttemptRole#DEFERRING_COMMAND}
+     * @param backfillFailure why a task has suspended a source of a backfill, for display
      */
     record WorkerReport(
             String jobName,
@@ -271,7 +272,8 @@ public sealed interface ControlMessage extends Message {
             boolean isDraining,
             Map<String, AlignmentReport> alignments,
             boolean isCaughtUp,
-            @Nullable Failure outputFailure)
+            @Nullable Failure outputFailure,
+            @Nullable Failure backfillFailure)
             implements ControlMessage {}
 
     /** Follows each report of a worker that runs a second lane. */

@@ -4,6 +4,7 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.engine.keyed.RedactedException;
@@ -90,6 +91,12 @@ final class RunMonitor {
                     status.job(), checkpoint == null ? "" : " from checkpoint " + checkpoint.identifier(), directory);
         }
         checkFailure(status);
+        for (Finding finding : status.findings()) {
+            // Nobody watches the status of a run, which would never finish.
+            if (finding.cause() == Finding.Cause.BACKFILL_SUSPENDED) {
+                throw createError("The job cannot finish, because " + finding.description());
+            }
+        }
         if (StartupMonitor.hasFinishedAgain(status)) {
             System.out.println(
                     firstStatus.jobState() == JobState.FINISHED && sumOffsets(firstStatus) == sumOffsets(status)

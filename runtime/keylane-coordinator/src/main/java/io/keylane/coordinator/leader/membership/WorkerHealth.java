@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader.membership;
 
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ public final class WorkerHealth {
     public @Nullable HealthReport report;
 
     public String connectorOutage = "";
+
+    public @Nullable Failure backfillFailure;
 
     /** The probe targets that were last sent or reported. */
     int targetsId;
