@@ -124,7 +124,7 @@ class ElasticPlantedBugTest {
         MutantRuns.assertScenarioFails(
                 ElasticScenarioTest.class,
                 "recoversFromReplicasThatWereAllReplacedAtUnequalEpochs",
-                mutation,
+                List.of(mutation),
                 "P5",
                 outputDirectory);
     }
@@ -133,7 +133,7 @@ class ElasticPlantedBugTest {
     void detectsSourcesThatRunDuringReplay(@TempDir Path outputDirectory) throws Exception {
         var mutation = new Mutation("engine.worker.Attempt", "setReplaying(true)", "setReplaying(false)");
         MutantRuns.assertScenarioFails(
-                ElasticScenarioTest.class, "appliesSlowReplayBeforeNewInput", mutation, "P2", outputDirectory);
+                ElasticScenarioTest.class, "appliesSlowReplayBeforeNewInput", List.of(mutation), "P2", outputDirectory);
     }
 
     private static Arguments createCase(String name, String promisePattern, Mutation... mutations) {

@@ -3,6 +3,7 @@ package io.keylane.simulation;
 import static org.junit.jupiter.api.Named.named;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +14,18 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Shows that the simulation detects each simplification of the protocol of local recovery. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LocalRecoveryPlantedBugTest {
+    /** Takes missing epochs as empty and drops repeated ones. The worker's own check would end the run before a promise is violated. */
+    private static final Mutation NO_ORDER_CHECK = new Mutation(
+            "engine.exchange.ExchangeInbox",
+            "if (senderIndex != workerIndex && sender.receivedEpoch > 0 && element.epoch() != sender.receivedEpoch + 1) {",
+            """
+            while (senderIndex != workerIndex && sender.receivedEpoch > 0 && element.epoch() > sender.receivedEpoch + 1) {
+                addRecoveredEpoch(senderIndex, sender.receivedEpoch + 1, List.of());
+            }
+            if (senderIndex != workerIndex && element.epoch() <= sender.receivedEpoch) {
+                return;
+            } else if (false) {""");
+
     static Stream<Arguments> createMutations() {
         return Stream.of(
                 Arguments.of(
@@ -21,7 +34,7 @@ class LocalRecoveryPlantedBugTest {
                                 new Mutation(
                                         "engine.exchange.Exchange", "deferredElements.put(peerIndex, deferred);", "")),
                         "readsCommittedRecordsThatHaveNotArrivedFromLog",
-                        "(P[1245]|.*Epoch out of order)"),
+                        "P[1245]"),
                 Arguments.of(
                         named(
                                 "commit uncommitted records of the former process",
@@ -37,7 +50,7 @@ class LocalRecoveryPlantedBugTest {
                                         "moved.toWorkerEpoch().getCursor(sender)",
                                         "(epoch - 1)")),
                         "recoversFromCrashAtCommitOfPadding",
-                        "(P[1245]|.*Epoch out of order)"),
+                        "P[1245]"),
                 Arguments.of(
                         named(
                                 "release a frame on its receipt",
@@ -46,7 +59,7 @@ class LocalRecoveryPlantedBugTest {
                                         "frame.committedCursor()",
                                         "frame.element().epoch() - 1")),
                         "discardsUncommittedRecordsAndSegmentsOfLostWorker",
-                        "(P[1245]|.*Epoch out of order)"),
+                        "P[1245]"),
                 Arguments.of(
                         named(
                                 "keep the segments of the fenced attempt",
@@ -82,14 +95,17 @@ class LocalRecoveryPlantedBugTest {
                                         "afterEpoch >= vector.getWorkerEpoch(senderIndex)",
                                         "afterEpoch >= 0")),
                         "readsCommittedRecordsThatHaveNotArrivedFromLog",
-                        "(P[1245]|.*Epoch out of order)"));
+                        "P[1245]"));
     }
 
     @ParameterizedTest(name = "{0}")
     @MethodSource("createMutations")
     void detectsPlantedBug(Mutation mutation, String methodName, String promisePattern, @TempDir Path outputDirectory)
             throws Exception {
+        List<Mutation> mutations = mutation.className().equals(NO_ORDER_CHECK.className())
+                ? List.of(mutation)
+                : List.of(mutation, NO_ORDER_CHECK);
         MutantRuns.assertScenarioFails(
-                LocalRecoveryScenarioTest.class, methodName, mutation, promisePattern, outputDirectory);
+                LocalRecoveryScenarioTest.class, methodName, mutations, promisePattern, outputDirectory);
     }
 }

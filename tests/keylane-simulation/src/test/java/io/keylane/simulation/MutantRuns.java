@@ -62,9 +62,13 @@ final class MutantRuns {
 
     /** Random runs need too many seeds to reach the states of these scenarios. */
     static void assertScenarioFails(
-            Class<?> testClass, String methodName, Mutation mutation, String promisePattern, Path outputDirectory)
+            Class<?> testClass,
+            String methodName,
+            List<Mutation> mutations,
+            String promisePattern,
+            Path outputDirectory)
             throws Exception {
-        try (URLClassLoader loader = Mutation.createClassLoader(List.of(mutation), outputDirectory)) {
+        try (URLClassLoader loader = Mutation.createClassLoader(mutations, outputDirectory)) {
             Class<?> scenarioClass = loader.loadClass(testClass.getName());
             Object scenario = ReflectionSupport.newInstance(scenarioClass);
             ReflectionSupport.invokeMethod(scenarioClass.getDeclaredMethod("startElasticJob"), scenario);

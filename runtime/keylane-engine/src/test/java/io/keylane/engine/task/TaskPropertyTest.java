@@ -64,7 +64,7 @@ class TaskPropertyTest {
 
     /** These seeds have a slow key, which may cause a rollback. */
     @ParameterizedTest
-    @ValueSource(longs = {773188, 991001, 991093, 991228})
+    @ValueSource(longs = {720625, 773188, 991001, 991093, 991228})
     void matchesSynchronousInterpreterWithSlowKey(long seed) {
         runRandomProgram(seed, UnaryOperator.identity(), true);
     }
