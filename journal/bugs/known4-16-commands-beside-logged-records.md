@@ -21,6 +21,9 @@ A rollback by flow control defers no key, because its marks need the records in 
 Preventing it needs both workers to commit that record together, which is an aligned epoch; a job that sends each record to two operators would have no other. Refusing the skip would remove no effect, and block the job.
 `skip` says when the record was logged. `LoggedRecordScenarioTest.failsToRemoveCommittedEffectOfSkippedRecord` shows it.
 
+**Open: lookups.** A shard has its own worker's records up to a checkpoint's offsets, and those of the others up to its cursors. Only a worker can apply the rest, and serving only aligned checkpoints would make lookups arbitrarily stale under load.
+`failsToLookUpEffectOfLoggedRecord` shows it.
+
 **Tests.** `appliesLoggedRecordsOfOtherKeysWhileOneFails` and `keepsOrderOfDeferredKeysThroughCrash` there, and `tests/repro/elastic/commands_beside_logged_records.py`.
 
 **Cost.** A replay after a failed record reads its log twice, and takes one more commit. Acknowledgments, directives and commits have new fields (versions 5).

@@ -40,7 +40,7 @@ def compute_values(card, count):
 
 
 def parse_checkpoint(identifier):
-    return tuple(map(int, identifier.split("-")))
+    return tuple(map(int, identifier.replace(".", "-").split("-")))
 
 
 def check_history(lookups, input_rows, offsets_by_checkpoint):

@@ -3,10 +3,8 @@ package fraudchecker.lookup;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,31 +13,32 @@ public final class CheckpointOffsets {
     /** The state has the effects of all records below {@code min}, and of none from {@code max} on. */
     record Bounds(long min, long max) {}
 
-    record Position(int attempt, long epoch) {
-        static final Comparator<Position> ORDER =
-                Comparator.comparingInt(Position::attempt).thenComparingLong(Position::epoch);
+    record Position(int attempt, long epoch, long partialNumber) {
+        static final Comparator<Position> ORDER = Comparator.comparingInt(Position::attempt)
+                .thenComparingLong(Position::epoch)
+                .thenComparingLong(Position::partialNumber);
 
         boolean isAfter(Position other) {
             return ORDER.compare(this, other) > 0;
         }
 
-        /** A partial checkpoint, such as 1-57.3, has the position of its slowest worker. */
+        /** A partial checkpoint has an identifier such as 1-57.3. */
         static Position parseIdentifier(String identifier) {
             String[] parts = identifier.replace('.', '-').split("-", -1);
-            return new Position(Integer.parseInt(parts[0]), Long.parseLong(parts[1]));
+            return new Position(
+                    Integer.parseInt(parts[0]),
+                    Long.parseLong(parts[1]),
+                    parts.length > 2 ? Long.parseLong(parts[2]) : 0);
         }
     }
 
     private final TreeMap<Position, Map<Integer, Long>> alignedOffsets = new TreeMap<>(Position.ORDER);
 
-    /** Those of the last checkpoint with each position. */
-    private final TreeMap<Position, Map<Integer, Long>> highestOffsets = new TreeMap<>(Position.ORDER);
-
-    private final Set<Position> unalignedPositions = new HashSet<>();
+    private final TreeMap<Position, Map<Integer, Long>> allOffsets = new TreeMap<>(Position.ORDER);
 
     /** {@code checkpoints} is that array of {@code keylane checkpoints --json}, from the job's start. */
     public CheckpointOffsets(JsonNode checkpoints) {
-        alignedOffsets.put(new Position(0, 0), Map.of());
+        alignedOffsets.put(new Position(0, 0, 0), Map.of());
         for (JsonNode checkpoint : checkpoints) {
             if (checkpoint.path("outcome").asText().equals("COMPLETED")) {
                 addCheckpoint(checkpoint);
@@ -56,11 +55,14 @@ public final class CheckpointOffsets {
                 .getOrDefault(partition, 0L);
         if (alignedOffsets.containsKey(position)) {
             return new Bounds(min, min);
-        } else if (!unalignedPositions.contains(highestOffsets.floorKey(position))) {
-            return null;
         }
-        var covering = Objects.requireNonNullElse(highestOffsets.ceilingEntry(position), highestOffsets.lastEntry());
-        return new Bounds(min, covering.getValue().getOrDefault(partition, 0L));
+        var listed = allOffsets.floorEntry(position);
+        // The unlisted commits of a replay follow an unaligned checkpoint of an earlier attempt, and read no input.
+        return listed == null
+                        || alignedOffsets.containsKey(listed.getKey())
+                        || (!listed.getKey().equals(position) && listed.getKey().attempt() == position.attempt())
+                ? null
+                : new Bounds(min, listed.getValue().getOrDefault(partition, 0L));
     }
 
     private void addCheckpoint(JsonNode checkpoint) {
@@ -73,10 +75,8 @@ public final class CheckpointOffsets {
         }
         Position position =
                 Position.parseIdentifier(checkpoint.path("identifier").asText());
-        highestOffsets.put(position, offsets);
-        if (checkpoint.path("is_unaligned").asBoolean()) {
-            unalignedPositions.add(position);
-        } else {
+        allOffsets.put(position, offsets);
+        if (!checkpoint.path("is_unaligned").asBoolean()) {
             alignedOffsets.put(position, offsets);
         }
     }

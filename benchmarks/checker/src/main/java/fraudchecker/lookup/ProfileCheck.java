@@ -53,7 +53,7 @@ public final class ProfileCheck {
         long lastOffset = -1;
 
         /** The latest checkpoint of an answer that precedes {@code lastScore}. */
-        CheckpointOffsets.Position supersededPosition = new CheckpointOffsets.Position(0, -1);
+        CheckpointOffsets.Position supersededPosition = new CheckpointOffsets.Position(0, -1, 0);
     }
 
     ProfileCheck(

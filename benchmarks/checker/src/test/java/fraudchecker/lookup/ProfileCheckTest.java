@@ -36,8 +36,11 @@ class ProfileCheckTest {
         "1-7, 1, 0, lacks the earlier",
         "1-7, 3, 0, newer than an answer",
         "1-7, 2, 0, ''",
-        "1-8, 3, 0, ''",
-        "1-8, 4, 0, includes the later"
+        "1-7.9, 3, 0, ''",
+        "1-7.9, 4, 0, includes the later",
+        "1-8, 3, 0, no completed checkpoint",
+        "2-9, 3, 0, ''",
+        "2-9, 4, 0, includes the later"
     })
     void acceptsOnlyStateOfNamedCheckpoint(String checkpoint, int sequence, long balanceError, String expectedDefect)
             throws IOException {
@@ -69,6 +72,8 @@ class ProfileCheckTest {
                 [{"identifier": "1-5", "outcome": "COMPLETED", "source_offsets": [{"source": "payments", "partition": 0, "offset": 2}]},
                  {"identifier": "1-6", "outcome": "DECLINED"},
                  {"identifier": "1-7", "outcome": "COMPLETED", "is_unaligned": true,
+                  "source_offsets": [{"source": "payments", "partition": 0, "offset": 3}]},
+                 {"identifier": "1-7.9", "outcome": "COMPLETED", "is_unaligned": true,
                   "source_offsets": [{"source": "payments", "partition": 0, "offset": 3}]}]"""));
         List<String> defects = new ArrayList<>();
 

@@ -24,7 +24,6 @@ class ScriptedKnownIssueIT {
             erasure-9, erasure/erasure_of_crashed_job_waits.py
             listed-8, listed/unassigned_worker_resumes_stopped_job.py
             gateway-15, gateway/lookup_names_unlisted_checkpoint.py
-            elastic-9, elastic/lookup_names_declined_checkpoint.py
             """)
     void failsToKeepPromise(String bugId, String script, @TempDir Path directory) throws Exception {
         Path root = Path.of(System.getProperty("keylane.root")).normalize();

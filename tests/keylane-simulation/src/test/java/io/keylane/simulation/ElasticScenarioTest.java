@@ -7,12 +7,12 @@ import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Command;
-import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
@@ -20,6 +20,7 @@ import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.check.RestartChecker;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
+import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.simulation.cluster.StateExport;
 import io.keylane.simulation.cluster.StateOperations;
 import io.keylane.simulation.cluster.StorageHost;
@@ -29,6 +30,8 @@ import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +86,27 @@ class ElasticScenarioTest extends Scenario {
                             HistoryPosition.parseIdentifier(history.get(index).identifier())))
                     .isEqualTo(history.subList(index + 1, history.size()));
         }
+    }
+
+    @Test
+    void namesListedCheckpointInEachLookupWhileWorkerIsPaused() {
+        var reader = new LookupReader(cluster);
+        runWithInput(Duration.ofMillis(300));
+        getWorker(0).setPaused(true);
+        Set<String> identifiers = new TreeSet<>();
+        for (int step = 0; step < 10; step++) {
+            runWithInput(Duration.ofMillis(50));
+            reader.runLookup()
+                    .join()
+                    .forEach(state -> identifiers.add(state.getPosition().toString()));
+        }
+        runUntilNextAttempt();
+
+        assertThat(identifiers).hasSizeGreaterThan(5);
+        assertThat(listCheckpoints(HistoryPosition.INITIAL))
+                .filteredOn(summary -> summary.outcome() == CheckpointSummary.Outcome.COMPLETED)
+                .extracting(CheckpointSummary::identifier)
+                .containsAll(identifiers);
     }
 
     @Test

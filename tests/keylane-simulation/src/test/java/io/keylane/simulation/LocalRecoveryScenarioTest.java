@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointSummary;
-import io.keylane.coordinator.state.HistoryPosition;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.ExchangeMessage;

@@ -14,6 +14,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
+import io.keylane.api.state.ValueState;
 import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.state.Lifecycle;
@@ -25,9 +26,13 @@ import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.message.LookupMessage.StateSelection;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.stateclient.ClientSettings;
+import io.keylane.stateclient.lookup.KeyState;
+import io.keylane.stateclient.lookup.Lookup;
+import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.editor.StateEditor;
@@ -53,10 +58,12 @@ class LoggedRecordScenarioTest {
 
     private static final List<String> WORKER_NAMES = List.of("worker-0", "worker-1");
 
+    private static final ValueState<String> LAST_TEXT = ValueState.declare("last-text", Serializers.STRING);
+
     private record Echo(BooleanSupplier failsOnPoison) implements KeyedFunction<String, Event, String> {
         @Override
         public List<State<?>> getStates() {
-            return List.of();
+            return List.of(LAST_TEXT);
         }
 
         @Override
@@ -68,6 +75,7 @@ class LoggedRecordScenarioTest {
                 if (event.text().equals("fatal")) {
                     throw new ConnectorException("Injected");
                 }
+                context.put(LAST_TEXT, event.text());
                 context.emit(event.text());
             };
         }
@@ -408,6 +416,30 @@ class LoggedRecordScenarioTest {
 
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(getOutput()).doesNotContain("copy of poison"));
+    }
+
+    @KnownIssue("known4-16: only a worker can apply a logged record.")
+    @Test
+    void failsToLookUpEffectOfLoggedRecord() {
+        crashWithLoggedRecord();
+        LookupClient client = LookupClient.startClient(
+                cluster.simulation.startNode("reader"),
+                CustomJobCluster.COORDINATORS,
+                cluster.getName(),
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(1));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        int stateId = cluster.getJobRecord().catalog().getStateId("operator", LAST_TEXT.getName());
+        CompletableFuture<List<KeyState>> states = client.readKeys(new Lookup(
+                client.getLatestView(),
+                List.of(Serializers.STRING.toBytes(key)),
+                new StateSelection(new int[] {stateId}, new int[0], 1, new byte[0]),
+                List.of(client.getLatestView().getPosition())));
+        cluster.runUntil(states::isDone);
+        String lastText = Serializers.STRING.fromBytes(states.join().get(0).findValue(0));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(lastText).isEqualTo("logged"));
     }
 
     /** Has the short format of its delegate, as a JSON class with another time zone has. */

@@ -24,7 +24,7 @@ record Mutation(String className, String original, String replacement) {
     private void compileMutant(Path outputDirectory) throws IOException {
         Path sourcePath = Path.of(
                 "../../runtime",
-                "keylane-" + className.substring(0, className.indexOf('.')),
+                "keylane-" + className.substring(0, className.indexOf('.')).replace("stateclient", "state-client"),
                 "src/main/java/io/keylane",
                 className.replace('.', '/') + ".java");
         String[] parts = Files.readString(sourcePath).split(Pattern.quote(original), -1);

@@ -97,7 +97,10 @@ class PlantedBugTest {
     @Test
     void detectsLookupThatIgnoresItsFloor(@TempDir Path outputDirectory) throws Exception {
         Mutation mutation = new Mutation("storage.lookup.LookupTask", "query.floor()", "CheckpointId.INITIAL");
-        MutantRuns.assertViolation("runLookupSeed", List.of(mutation), "P2: A lookup with minimum.*", outputDirectory);
+        Mutation withoutClientCheck = new Mutation(
+                "stateclient.lookup.LookupClient", "view != null && key.minimum.isAfter(view.getPosition())", "false");
+        MutantRuns.assertViolation(
+                "runLookupSeed", List.of(mutation, withoutClientCheck), "P2: A lookup with minimum.*", outputDirectory);
     }
 
     @Test

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.StatusResponse;
-import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNetwork;

@@ -22,7 +22,7 @@ import io.keylane.launcher.process.DetachedProcess;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.node.security.ClusterCredentials;
-import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -104,8 +104,8 @@ final class LookupSampler {
                     result.values(),
                     Clocks.getEpochMicros()));
             if (minimum != null
-                    && CheckpointId.parseIdentifier(minimum.checkpoint())
-                            .isAfter(CheckpointId.parseIdentifier(result.checkpoint()))) {
+                    && HistoryPosition.parseIdentifier(minimum.checkpoint())
+                            .isAfter(HistoryPosition.parseIdentifier(result.checkpoint()))) {
                 violations.addViolation(
                         Promise.P2,
                         "a lookup with min_checkpoint=%s returned checkpoint %s"

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.gateway.RequestException.Code;
-import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.stateclient.lookup.LookupClient;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -46,8 +46,8 @@ final class LookupBody {
     String jobInstanceId;
 
     private boolean hasKeys;
-    private CheckpointId commonMinCheckpoint = CheckpointId.INITIAL;
-    private @Nullable List<CheckpointId> keyMinCheckpoints;
+    private HistoryPosition commonMinCheckpoint = HistoryPosition.INITIAL;
+    private @Nullable List<HistoryPosition> keyMinCheckpoints;
 
     private LookupBody() {}
 
@@ -81,7 +81,7 @@ final class LookupBody {
         return body;
     }
 
-    List<CheckpointId> getMinCheckpoints() {
+    List<HistoryPosition> getMinCheckpoints() {
         return keyMinCheckpoints != null ? keyMinCheckpoints : Collections.nCopies(keys.size(), commonMinCheckpoint);
     }
 
@@ -95,7 +95,7 @@ final class LookupBody {
                 "cursor requires exactly one key and one state");
         requireCondition(
                 jobInstanceId != null
-                        || (commonMinCheckpoint.equals(CheckpointId.INITIAL) && keyMinCheckpoints == null),
+                        || (commonMinCheckpoint.equals(HistoryPosition.INITIAL) && keyMinCheckpoints == null),
                 "min_checkpoint requires the job_instance_id of the same response, because a restored job has other checkpoints");
     }
 
@@ -152,8 +152,8 @@ final class LookupBody {
         }
     }
 
-    private static CheckpointId parseCheckpoint(JsonParser parser) throws IOException {
-        return convertString("min_checkpoint", parser, CheckpointId::parseIdentifier, "a checkpoint such as 1-57");
+    private static HistoryPosition parseCheckpoint(JsonParser parser) throws IOException {
+        return convertString("min_checkpoint", parser, HistoryPosition::parseIdentifier, "a checkpoint such as 1-57");
     }
 
     private static Set<String> parseStates(JsonParser parser) throws IOException {

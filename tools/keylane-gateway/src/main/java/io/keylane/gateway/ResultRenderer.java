@@ -93,7 +93,7 @@ final class ResultRenderer {
         formats.getFormat(state.view(), valueIds.length > 0 ? valueIds[0] : collectionIds[0])
                 .key()
                 .writeField(generator, "key", key);
-        generator.writeStringField("checkpoint", state.getCheckpoint().toString());
+        generator.writeStringField("checkpoint", state.getPosition().toString());
         generator.writeObjectFieldStart("values");
         for (int index = 0; index < valueIds.length; index++) {
             StateFormat format = formats.getFormat(state.view(), valueIds[index]);

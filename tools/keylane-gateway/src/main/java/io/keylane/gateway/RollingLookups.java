@@ -78,7 +78,7 @@ record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Re
                     "A rolling state has needed further nodes after each of %d reads".formatted(readCount));
         }
         var lookup = new Lookup(
-                state.view(), List.of(key), state.selection().addPages(missingPages), List.of(state.getCheckpoint()));
+                state.view(), List.of(key), state.selection().addPages(missingPages), List.of(state.getPosition()));
         return readStates(lookup, state.result().countBytes())
                 .thenComposeAsync(
                         states -> {

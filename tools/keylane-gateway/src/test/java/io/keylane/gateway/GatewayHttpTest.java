@@ -419,7 +419,9 @@ class GatewayHttpTest {
                         null,
                         ShardCommits.createEven(CheckpointId.INITIAL),
                         Map.of(),
-                        0));
+                        0,
+                        0,
+                        false));
         announceCatalog(2, catalog);
 
         assertThat(postBody(VALID_BODY)).contains("503", "has no job 'fraud'");
@@ -583,7 +585,9 @@ class GatewayHttpTest {
                         new JobLayout("first", catalog, placement),
                         ShardCommits.createEven(CHECKPOINT),
                         Map.of("card", new byte[1], "terminal", new byte[1]),
-                        0));
+                        0,
+                        0,
+                        false));
     }
 
     private KeyResult answerQuery(KeyQuery query) {

@@ -14,6 +14,7 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.StateCatalog;
@@ -123,7 +124,7 @@ class RollingLookupsTest {
                 client.getLatestView(),
                 List.of(new byte[] {1}),
                 new StateSelection(new int[] {HEAD_STATE_ID}, new int[0], 1, new byte[0]),
-                List.of(CheckpointId.INITIAL));
+                List.of(HistoryPosition.INITIAL));
         var results = new RollingLookups(
                         client,
                         new StateFormats(createGraph(gatewayState)),
@@ -151,7 +152,9 @@ class RollingLookupsTest {
                         new JobLayout("instance", catalog, placement),
                         ShardCommits.createEven(checkpoint),
                         Map.of("card", new byte[1]),
-                        0));
+                        0,
+                        0,
+                        false));
         return checkpoint;
     }
 

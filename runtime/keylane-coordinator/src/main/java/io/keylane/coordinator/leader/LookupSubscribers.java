@@ -48,7 +48,9 @@ final class LookupSubscribers {
                             null,
                             ShardCommits.createEven(CheckpointId.INITIAL),
                             Map.of(),
-                            subscription.sentNanos()));
+                            subscription.sentNanos(),
+                            0,
+                            false));
         }
     }
 
@@ -92,7 +94,9 @@ final class LookupSubscribers {
                         layout,
                         commits,
                         watermarks,
-                        subscription.sentNanos()));
+                        subscription.sentNanos(),
+                        context.state.getHistory(job.name()).findPartialNumber(job.getCompleted()),
+                        job.attempt().isElastic()));
     }
 
     private static Map<String, byte[]> encodeExpiryWatermarks(JobRecord job) {

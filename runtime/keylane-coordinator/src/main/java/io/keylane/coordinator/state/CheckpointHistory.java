@@ -4,6 +4,7 @@ import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.StoredCheckpoint.Outcome;
 import io.keylane.coordinator.state.StoredCheckpoint.SourceOffset;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -32,6 +33,14 @@ public final class CheckpointHistory {
                 .filter(summary -> summary.getPosition().isAfter(after))
                 .limit(limit)
                 .toList();
+    }
+
+    /** Returns the number of the last partial checkpoint whose lowest epoch is {@code completed}, or 0. */
+    public long findPartialNumber(CheckpointId completed) {
+        StoredCheckpoint last = findLastCompleted();
+        return last != null && last.getPosition().checkpoint().equals(completed)
+                ? last.getPosition().partialNumber()
+                : 0;
     }
 
     public @Nullable StoredCheckpoint findLastCompleted() {

@@ -1,6 +1,7 @@
 package io.keylane.coordinator.state;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import java.util.List;
 
 /**

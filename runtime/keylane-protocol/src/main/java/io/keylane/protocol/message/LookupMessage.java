@@ -62,6 +62,8 @@ public sealed interface LookupMessage extends Message {
      * @param layout null if the subscriber has it, or no job has the name
      * @param expiryWatermarks for each declared operator, the watermark of each shard as a signed variable-width
      *     difference from that of the previous shard
+     * @param partialNumber with the common commit, the {@link io.keylane.protocol.HistoryPosition} of {@code commits}
+     * @param isElastic whether the next checkpoints may be partial
      */
     record JobNotice(
             long term,
@@ -70,7 +72,9 @@ public sealed interface LookupMessage extends Message {
             @Nullable JobLayout layout,
             ShardCommits commits,
             Map<String, byte[]> expiryWatermarks,
-            long subscriptionNanos)
+            long subscriptionNanos,
+            long partialNumber,
+            boolean isElastic)
             implements LookupMessage {
         @Override
         public TrafficClass getTrafficClass() {

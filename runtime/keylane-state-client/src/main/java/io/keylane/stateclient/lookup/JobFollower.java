@@ -1,6 +1,7 @@
 package io.keylane.stateclient.lookup;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.LookupMessage.JobLayout;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
@@ -14,6 +15,7 @@ import io.keylane.protocol.runtime.Transport;
 import io.keylane.stateclient.lookup.LookupException.Reason;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -160,10 +162,16 @@ final class JobFollower {
         return loop.getNanos() - confirmedNanos >= maxStalenessNanos;
     }
 
-    /** Returns the oldest view whose checkpoints a replica may still answer from. */
-    JobView getOldestView() {
+    /** Returns the oldest view from {@code minimum} on whose checkpoints a replica may still answer from, or else the latest. */
+    JobView getOldestView(HistoryPosition minimum) {
         discardStaleViews();
-        return earlierViews.isEmpty() ? getLatestView() : earlierViews.getLast().view;
+        for (Iterator<SupersededView> views = earlierViews.descendingIterator(); views.hasNext(); ) {
+            JobView view = views.next().view;
+            if (!minimum.isAfter(view.getPosition())) {
+                return view;
+            }
+        }
+        return getLatestView();
     }
 
     /** Returns the newest view in which {@code shard} is at {@code checkpoint}. */

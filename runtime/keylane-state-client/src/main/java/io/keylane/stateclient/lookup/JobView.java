@@ -2,6 +2,7 @@ package io.keylane.stateclient.lookup;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.LookupMessage.JobLayout;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
@@ -46,6 +47,15 @@ public final class JobView {
     /** Returns the watermark at which the state of a declared {@code operator} is expired. */
     public long getExpiryWatermark(String operator, int shard) {
         return Objects.requireNonNull(expiryWatermarks.get(operator), operator)[shard];
+    }
+
+    /** Returns the identifier under which the history lists the commits of this view. */
+    public HistoryPosition getPosition() {
+        return new HistoryPosition(notice.commits().common(), notice.partialNumber());
+    }
+
+    boolean isElastic() {
+        return notice.isElastic();
     }
 
     boolean isMoving(int shard) {

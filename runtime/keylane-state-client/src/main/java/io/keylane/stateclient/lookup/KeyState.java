@@ -2,6 +2,7 @@ package io.keylane.stateclient.lookup;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
@@ -22,8 +23,16 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
     /** {@code nextPageStart} is null on the last page. An earlier page is short or empty if it covers expired entries. */
     public record ElementPage(List<Element> elements, byte @Nullable [] nextPageStart) {}
 
+    /** Returns the shard's own commit. */
     public CheckpointId getCheckpoint() {
         return result.checkpoint();
+    }
+
+    /** Returns the identifier of a checkpoint at which the shard has this state. */
+    public HistoryPosition getPosition() {
+        return result.checkpoint().equals(view.getCommit(shard))
+                ? view.getPosition()
+                : new HistoryPosition(result.checkpoint(), 0);
     }
 
     /** Returns the value of the state at {@code index} of the selection's value states. */

@@ -1,6 +1,6 @@
 package io.keylane.stateclient.lookup;
 
-import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import java.util.List;
 
@@ -10,4 +10,4 @@ import java.util.List;
  * @param view the view whose catalog has defined the bytes of {@code keys} and the ids of {@code selection}
  * @param minCheckpoints for each key, the earliest checkpoint at which it may be read
  */
-public record Lookup(JobView view, List<byte[]> keys, StateSelection selection, List<CheckpointId> minCheckpoints) {}
+public record Lookup(JobView view, List<byte[]> keys, StateSelection selection, List<HistoryPosition> minCheckpoints) {}

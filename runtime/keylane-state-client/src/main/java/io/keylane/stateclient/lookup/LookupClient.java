@@ -200,7 +200,7 @@ public final class LookupClient implements MessageHandler {
             queryId++;
             repeatedKeyCount.incrementAndGet();
         }
-        CheckpointId oldestCommit = follower.getOldestView().getCommit(key.shard);
+        CheckpointId oldestCommit = follower.getOldestView(key.minimum).getCommit(key.shard);
         CheckpointId floor = oldestCommit.isAfter(key.floor) ? oldestCommit : key.floor;
         int placementVersion = follower.getLatestView().getVersion().placementVersion();
         var query = new KeyQuery(
@@ -248,14 +248,16 @@ public final class LookupClient implements MessageHandler {
         }
     }
 
-    /** Without its notice, a later checkpoint is usable only if it has the known catalog, and the result depends on no watermark. */
+    /** Without its notice, a later checkpoint is usable only if it has the known catalog, its shard's epoch identifies it, and the result depends on no watermark. */
     private boolean needsQuorum(PendingKey key, KeyResult result) {
         if (!follower.isLeaderSilent()) {
             return false;
         }
-        CheckpointId commit = follower.getLatestView().getCommit(key.shard);
-        return result.checkpoint().equals(commit)
+        JobView view = follower.getLatestView();
+        CheckpointId commit = view.getCommit(key.shard);
+        return (result.checkpoint().equals(commit) && !key.minimum.isAfter(view.getPosition()))
                 || (result.checkpoint().isAfter(commit)
+                        && !view.isElastic()
                         && result.checkpoint().attempt() == commit.attempt()
                         && !result.hasExpiringCell());
     }
@@ -290,8 +292,10 @@ public final class LookupClient implements MessageHandler {
 
     private void tryAcceptResult(PendingLookup pending, PendingKey key, KeyResult result) {
         JobView view = follower.findView(key.shard, result.checkpoint());
-        boolean isEarly = view == null
-                && result.checkpoint().isAfter(follower.getLatestView().getCommit(key.shard));
+        view = view != null && key.minimum.isAfter(view.getPosition()) ? null : view;
+        // A later partial checkpoint may leave the shard where it is.
+        boolean isEarly =
+                view == null && !follower.getLatestView().getCommit(key.shard).isAfter(result.checkpoint());
         retainResult(pending, key, result, view, isEarly);
     }
 

@@ -1,6 +1,7 @@
 package io.keylane.stateclient.lookup;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
 import io.keylane.protocol.runtime.EventLoop;
@@ -14,6 +15,7 @@ final class PendingLookup {
     static final class PendingKey {
         final byte[] key;
         final int shard;
+        final HistoryPosition minimum;
         CheckpointId floor;
         int nextReplicaIndex;
         int transmissionCount;
@@ -33,7 +35,8 @@ final class PendingLookup {
         @Nullable
         KeyState state;
 
-        PendingKey(byte[] key, int shard, CheckpointId floor) {
+        PendingKey(byte[] key, int shard, HistoryPosition minimum, CheckpointId floor) {
+            this.minimum = minimum;
             this.floor = floor;
             this.key = key;
             this.shard = shard;
@@ -64,11 +67,12 @@ final class PendingLookup {
         int shardCount = lookup.view().getLayout().placement().getShardCount();
         for (int index = 0; index < lookup.keys().size(); index++) {
             byte[] key = lookup.keys().get(index);
-            CheckpointId minimum = lookup.minCheckpoints().get(index);
+            HistoryPosition minimum = lookup.minCheckpoints().get(index);
             keys.add(new PendingKey(
                     key,
                     KeyGroups.getKeyGroup(key, shardCount),
-                    minimum.isAfter(attemptStart) ? minimum : attemptStart));
+                    minimum,
+                    minimum.checkpoint().isAfter(attemptStart) ? minimum.checkpoint() : attemptStart));
         }
     }
 }

@@ -8,7 +8,7 @@ import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.engine.model.WindowProgram;
-import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -112,11 +112,11 @@ public final class LookupReader {
                 selectIds.apply(collectionKinds),
                 random.nextBoolean() ? 2 : 1000,
                 new byte[0]);
-        CheckpointId minimum = passesCheckpoint
+        HistoryPosition minimum = passesCheckpoint
                         && previousState != null
                         && previousState.view().getVersion().hasSameJob(view.getVersion())
-                ? previousState.getCheckpoint()
-                : CheckpointId.INITIAL;
+                ? previousState.getPosition()
+                : HistoryPosition.INITIAL;
         return client.readKeys(new Lookup(
                         view,
                         keys.stream().map(key -> key.getBytes(UTF_8)).toList(),
@@ -130,10 +130,10 @@ public final class LookupReader {
                 });
     }
 
-    private void checkState(String key, KeyState state, CheckpointId minimum) {
-        if (minimum.isAfter(state.getCheckpoint())) {
+    private void checkState(String key, KeyState state, HistoryPosition minimum) {
+        if (minimum.isAfter(state.getPosition()) || minimum.checkpoint().isAfter(state.getCheckpoint())) {
             throw new PromiseViolation(
-                    P2, "A lookup with minimum=%s returned checkpoint=%s", minimum, state.getCheckpoint());
+                    P2, "A lookup with minimum=%s returned checkpoint=%s", minimum, state.getPosition());
         }
         if (!cluster.getChecker().hasJobId(state.view().getVersion().jobId())) {
             // The model forgets a job that a restore has replaced.

@@ -1,6 +1,5 @@
-package io.keylane.coordinator.state;
+package io.keylane.protocol;
 
-import io.keylane.protocol.CheckpointId;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -10,6 +9,8 @@ import java.util.regex.Pattern;
  * @param partialNumber is positive and grows with each partial checkpoint; 0 for any other checkpoint
  */
 public record HistoryPosition(CheckpointId checkpoint, long partialNumber) {
+    public static final HistoryPosition INITIAL = new HistoryPosition(CheckpointId.INITIAL, 0);
+
     private static final Pattern PARTIAL_IDENTIFIER = Pattern.compile("(.*)\\.(\\d{1,18})");
 
     /** Throws as {@link CheckpointId#parseIdentifier} does. */
@@ -20,7 +21,7 @@ public record HistoryPosition(CheckpointId checkpoint, long partialNumber) {
                 : new HistoryPosition(CheckpointId.parseIdentifier(text), 0);
     }
 
-    boolean isAfter(HistoryPosition other) {
+    public boolean isAfter(HistoryPosition other) {
         return checkpoint.equals(other.checkpoint)
                 ? partialNumber > other.partialNumber
                 : checkpoint.isAfter(other.checkpoint);
