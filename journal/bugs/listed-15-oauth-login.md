@@ -6,6 +6,8 @@
 
 **Fix.** A `LoginException` of OAuth or Kerberos, which log in at another server, is an outage, so the worker waits. Invalid settings fail earlier with another exception, and still end the start.
 
+With that alone the script still failed: the workers waited, but `cluster start` gives up at a connector's second failure, here after 20 s of a 40 s outage. Kafka's client now repeats a token request for 30 s instead of 10, so the command waits a minute.
+
 **Test.** `LoginTest.reportsTokenEndpointAsUnavailable`. Kerberos is untested.
 
-**Cost.** JAAS keeps no cause, so refused credentials make the worker wait too, with a warning; `cluster start` and `run` report that after 20 s. Telling them apart would need the text of the message.
+**Cost.** JAAS keeps no cause, so refused credentials make the worker wait too, with a warning; `cluster start` and `run` report that at the second refusal. Telling them apart would need the text of the message.

@@ -34,6 +34,9 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
             "200",
             "reconnect.backoff.max.ms",
             "500",
+            // A start outlasts the failover of an OAuth token endpoint. A refusal is not repeated.
+            "sasl.login.retry.backoff.max.ms",
+            "30000",
             "enable.metrics.push",
             "false");
 
