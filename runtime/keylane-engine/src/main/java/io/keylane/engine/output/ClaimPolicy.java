@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,19 @@ public record ClaimPolicy(String jobName, List<String> acceptedIds, List<String>
         return destinations.stream()
                 .sorted(Comparator.comparing(Destination::getSystemId))
                 .toList();
+    }
+
+    /** Returns this policy with the imports among {@code claims} whose discard another cluster has recorded. It blocks. */
+    public ClaimPolicy lookUpDiscards(Destination destination, List<TargetClaim> claims) {
+        List<String> recordedIds = listConflictingIds(claims).stream()
+                .filter(id -> DiscardedImports.isRecorded(destination, id))
+                .toList();
+        if (recordedIds.isEmpty()) {
+            return this;
+        }
+        List<String> allIds =
+                Stream.concat(discardedIds.stream(), recordedIds.stream()).toList();
+        return new ClaimPolicy(jobName, acceptedIds, allIds).lookUpDiscards(destination, claims);
     }
 
     /** Returns the instances that prevent a claim. {@code claims} are in the order of their creation. */

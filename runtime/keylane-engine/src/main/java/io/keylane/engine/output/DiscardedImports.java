@@ -37,7 +37,7 @@ public final class DiscardedImports {
     }
 
     /** It blocks. {@code instanceId} may be any text. */
-    public static boolean isRecorded(Destination destination, String instanceId) {
+    static boolean isRecorded(Destination destination, String instanceId) {
         long markerIndex;
         try {
             markerIndex = StreamProgress.toMarkerIndex(instanceId);

@@ -95,7 +95,7 @@ final class StreamHandle {
                     if (retirement != null) {
                         throw new ConnectorException(retirement);
                     }
-                    policy.checkStart(claims);
+                    policy.lookUpDiscards(destination, claims).checkStart(claims);
                 });
         runAction(
                 blockingLoop,

@@ -281,6 +281,20 @@ class PublisherTest {
         assertThat(destination.getAllRecords()).containsExactly("1/0/0");
     }
 
+    @ParameterizedTest(name = "earlierClaimant={0}")
+    @CsvSource({"repeated, true", "other, false"})
+    void ignoresOnlyClaimOfImportThatOtherClusterHasDiscarded(String earlierClaimant, boolean starts) {
+        destination.claims.add(new TargetClaim("topic 'scores'", earlierClaimant));
+        destination.claims.add(new TargetClaim("topic 'scores'", FakeDestination.UNSTARTED_ID));
+        DiscardedImports.recordDiscard(destination, FakeDestination.UNSTARTED_ID);
+
+        assertThat(startSingleWorker(1, CheckpointId.INITIAL).isTakeoverComplete())
+                .isEqualTo(starts);
+        if (!starts) {
+            assertSingleFailure(true, "worker.repeat-output-of=other");
+        }
+    }
+
     @Test
     void startsAfterRestoreOfItsFirstSavepointWasDiscarded() {
         var imported = new CheckpointId(1, 1);

@@ -5,7 +5,6 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.output.ClaimPolicy;
-import io.keylane.engine.output.DiscardedImports;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -48,21 +47,11 @@ public record ClaimGuard(
     }
 
     private void checkClaims(ClaimPolicy policy, Destination destination, List<TargetClaim> claims) {
-        String conflict = repeatsOutput ? null : policy.findConflict(claims);
-        if (conflict == null) {
-            return;
-        }
-        List<String> discardedIds = policy.listConflictingIds(claims).stream()
-                .filter(id -> DiscardedImports.isRecorded(destination, id))
-                .toList();
-        if (discardedIds.isEmpty()) {
+        String conflict = repeatsOutput
+                ? null
+                : policy.lookUpDiscards(destination, claims).findConflict(claims);
+        if (conflict != null) {
             throw OutputGuard.createRefusal(conflict);
         }
-        checkClaims(
-                policy,
-                destination,
-                claims.stream()
-                        .filter(claim -> !discardedIds.contains(claim.jobInstanceId()))
-                        .toList());
     }
 }

@@ -3,6 +3,7 @@ package io.keylane.transfer.load;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.TargetClaim;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.output.ClaimPolicy;
 import io.keylane.engine.output.OutputSuccession;
@@ -100,11 +101,16 @@ public record ImportGuard(
 
     /** Returns whether the import continues the exported job instead of {@code job}, so that only the destination knows its progress. */
     private boolean isDirectPredecessor(OutputSuccession source, OutputResponse job, String instanceId) {
-        return !source.predecessorId().equals(job.instanceId())
-                && (job.checkpoint().equals(CheckpointId.INITIAL)
-                        || new ClaimPolicy(jobName, List.of(instanceId), job.discardedInstanceIds())
-                                .listConflictingIds(source.destination().listClaims(jobName))
-                                .contains(source.predecessorId()));
+        if (source.predecessorId().equals(job.instanceId())) {
+            return false;
+        } else if (job.checkpoint().equals(CheckpointId.INITIAL)) {
+            return true;
+        }
+        List<TargetClaim> claims = source.destination().listClaims(jobName);
+        return new ClaimPolicy(jobName, List.of(instanceId), job.discardedInstanceIds())
+                .lookUpDiscards(source.destination(), claims)
+                .listConflictingIds(claims)
+                .contains(source.predecessorId());
     }
 
     /**

@@ -377,6 +377,18 @@ class ImportGuardTest {
         assertThat(findRefusal(OutputResponse.NO_JOB, OFFSETS, false) != null).isEqualTo(hasRun);
     }
 
+    @Test
+    void findsLaterOutputOfExportedJobBehindClaimOfDiscardedImport() {
+        String discardedId = new UUID(0, 5).toString();
+        job.claimTargets("job", "original", claims -> {});
+        job.progress.put("original/0", new StreamProgress(1, 42, 0).encodeProgress());
+        job.claimTargets("job", discardedId, claims -> {});
+        DiscardedImports.recordDiscard(job, discardedId);
+
+        assertThat(findRefusal(describeJob("other", 0, List.of(), 0), PUBLISHED_EXPORT, false))
+                .hasMessageContainingAll("epoch=41", "--repeat-output");
+    }
+
     private String findRestoreConflict(long savepointEpoch, long successorId, boolean isFinal, long... discardedIds) {
         return new OutputSuccession(job, "original", new CheckpointId(1, savepointEpoch), 1)
                 .withDiscardedIds(LongStream.of(discardedIds)
