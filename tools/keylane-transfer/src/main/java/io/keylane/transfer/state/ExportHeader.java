@@ -82,6 +82,7 @@ public record ExportHeader(
     /**
      * The next offset to read in one partition.
      *
+     * @param positionHash that of the exported identity and offset, to which {@code generation} belongs; absent before version 5
      * @param endOffset the exported offset of a partition that has ended, which reveals an edit of {@code offset}
      */
     public record Offset(
@@ -91,11 +92,19 @@ public record ExportHeader(
             @Nullable Long offset,
             @Nullable Long watermark,
             @Nullable Integer generation,
+            @JsonInclude(Include.NON_NULL) @Nullable Integer positionHash,
             @JsonInclude(Include.NON_NULL) @Nullable Long finalWatermark,
             @JsonInclude(Include.NON_NULL) @Nullable Long endOffset,
             @JsonInclude(Include.NON_NULL) @Nullable Boolean isRemoved) {
         boolean hasEnded() {
             return Objects.equals(watermark, Timer.END_OF_INPUT_MILLIS);
+        }
+
+        /** At an edited position, the source would take the exported generation for a loss of records. */
+        int resolveGeneration() {
+            boolean isEdited =
+                    identity == null || (positionHash != null && positionHash != Objects.hash(identity, offset));
+            return generation == null || isEdited ? 0 : generation;
         }
     }
 
@@ -151,6 +160,9 @@ public record ExportHeader(
                                 position.offset(),
                                 position.watermark(),
                                 position.generation() == 0 ? null : position.generation(),
+                                position.generation() == 0
+                                        ? null
+                                        : Objects.hash(position.identity(), position.offset()),
                                 position.finalWatermark(),
                                 position.hasEnded() ? position.offset() : null,
                                 position.isRemoved() ? true : null))
@@ -310,7 +322,7 @@ public record ExportHeader(
                     Objects.requireNonNullElse(element.identity, ""),
                     element.offset,
                     Objects.requireNonNullElse(element.watermark, defaultWatermark),
-                    Objects.requireNonNullElse(element.generation, 0),
+                    element.resolveGeneration(),
                     element.finalWatermark,
                     Objects.requireNonNullElse(element.isRemoved, false)));
         }

@@ -80,6 +80,32 @@ class ExportHeaderTest {
                 .isEqualTo(expectedWatermark);
     }
 
+    /** An export of release 0.4.0 has no {@code position_hash}. */
+    @ParameterizedTest
+    @CsvSource({
+        "topic, 7, true, 3",
+        "topic, 9, true, 0",
+        "other, 7, true, 0",
+        ", 7, true, 0",
+        "topic, 7, false, 3",
+        ", 0, false, 0"
+    })
+    void keepsGenerationOnlyAtExportedPosition(String identity, long offset, boolean hasHash, int expectedGeneration)
+            throws IOException {
+        var position = new SourcePosition("input", 0, "topic", 7, 1500, 3);
+        ObjectNode edited = exportHeader(
+                catalog, new JobWatermarks(List.of(position), RUNNING.keyGroupWatermarks(), RUNNING.eventTime()));
+        ObjectNode element =
+                edited.withObject("/source_offsets/0").put("identity", identity).put("offset", offset);
+        if (!hasHash) {
+            element.remove("position_hash");
+        }
+
+        assertThat(importHeader(edited).positions())
+                .map(SourcePosition::generation)
+                .containsExactly(expectedGeneration);
+    }
+
     @Test
     void keepsWatermarksOfExportedOperatorsIfJobAddsOthers() throws IOException {
         addWindow(addSource(graph, "other"), "added", 0);
