@@ -11,5 +11,6 @@
 **Rejected.** Lowering the watermark before the upgrade: after such an import, the former version finished again, and the upgrade was still refused.
 
 **Test.** `StoredPositionTest.refusesFurtherInputOfFinishedOperatorThatDropsLateRecords` checks the message.
+A second model has read its changed expectation, and finds it as strict as before: both cases still require a refusal that names the operator, and one exact phrase of the remedy replaces another. The former message fails it.
 
 **Cost.** None.

@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.RepeatedRecordsException;
 import io.keylane.api.connector.Source;
 import io.keylane.kafka.client.LogScanner;
 import io.keylane.kafka.client.OffsetQuery;
@@ -137,14 +138,16 @@ final class OffsetFingerprints implements AutoCloseable {
     }
 
     private void requireNoDuplicates(long firstOffset, long offset, long endOffset) {
-        var detector = new DuplicateDetector(endOffset - firstOffset);
+        var resumptions = new ProducerResumptions(partition, endOffset, scanner -> runRequests(scanner::advanceRanges));
+        var detector = new DuplicateDetector(endOffset - firstOffset, offset, resumptions);
         seekOffset(firstOffset);
         for (var record = readRecord(endOffset); record != null; record = readRecord(endOffset)) {
-            if (detector.addRecord(record) && record.offset() >= offset) {
-                throw new ConnectorException(
-                        ("%s has the savepoint's position at offset=%d, but repeats a sequence of records at offset=%d, as a mirror"
+            if (detector.addRecord(record)) {
+                throw new RepeatedRecordsException(
+                        ("%s has the savepoint's position at offset=%d, but repeats a sequence of one or more records at offset=%d, as a mirror"
                                         + " without exactly-once delivery does. Unless the original has these duplicates too, the job would apply them twice")
-                                .formatted(partition, offset, record.offset()));
+                                .formatted(partition, offset, record.offset()),
+                        offset);
             }
         }
     }

@@ -1,9 +1,11 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.RepeatedRecordsException;
 import io.keylane.api.connector.Source;
 import io.keylane.api.serialization.Serializers;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -131,6 +134,76 @@ class OffsetFingerprintsTest extends BrokerFixture {
         }
     }
 
+    /** The savepoint is at offset 6. The mirror writes up to {@code restartOffset}, and then the record at {@code repeatedOffset} again. */
+    @ParameterizedTest
+    @CsvSource({
+        "RESTARTED, 6, 5, true",
+        "RESTARTED, 9, 8, true",
+        "RESTARTED, 9, 2, true",
+        "NOT_IDEMPOTENT, 9, 8, true",
+        "IDEMPOTENT, 9, 8, false",
+        "TRANSACTIONAL, 9, 8, false"
+    })
+    void refusesSingleRepeatedRecordOnlyIfProducerMayHaveResumed(
+            MirrorProducer kind, int restartOffset, int repeatedOffset, boolean isRefused) throws Exception {
+        broker.produceRecords(createSequence(0, 6));
+        String fingerprint = computeFingerprint(6);
+        Source<String> mirror = createMirror(List.of());
+        List<ProducerRecord<String, String>> written = copyRecords(createSequence(0, restartOffset));
+        List<ProducerRecord<String, String>> repeated = List.of(written.get(repeatedOffset));
+        switch (kind) {
+            case RESTARTED -> {
+                broker.produceRecords(written);
+                broker.produceRecords(repeated);
+            }
+            case IDEMPOTENT, NOT_IDEMPOTENT -> {
+                try (var producer = broker.openPlainProducer(kind == MirrorProducer.IDEMPOTENT)) {
+                    sendRecords(producer, written);
+                    sendRecords(producer, repeated);
+                }
+            }
+            case TRANSACTIONAL -> {
+                for (var records : List.of(written, repeated)) {
+                    try (var producer = broker.openProducer(topic)) {
+                        producer.beginTransaction();
+                        sendRecords(producer, records);
+                        producer.commitTransaction();
+                    }
+                }
+            }
+        }
+
+        if (isRefused) {
+            assertThatExceptionOfType(RepeatedRecordsException.class)
+                    .isThrownBy(() -> mirror.findOffset(0, fingerprint))
+                    .withMessageContaining("records at offset=" + restartOffset)
+                    .returns(6L, RepeatedRecordsException::getFoundOffset);
+        } else {
+            assertThat(mirror.findOffset(0, fingerprint)).isEqualTo(6);
+        }
+    }
+
+    private enum MirrorProducer {
+        RESTARTED,
+        NOT_IDEMPOTENT,
+        IDEMPOTENT,
+        TRANSACTIONAL
+    }
+
+    private static void sendRecords(
+            KafkaProducer<String, String> producer, List<ProducerRecord<String, String>> records) throws Exception {
+        for (var record : records) {
+            producer.send(record).get();
+        }
+    }
+
+    private List<ProducerRecord<String, String>> copyRecords(List<ProducerRecord<String, String>> records) {
+        return records.stream()
+                .map(record ->
+                        new ProducerRecord<>(topic + "mirror", 0, record.timestamp(), record.key(), record.value()))
+                .toList();
+    }
+
     private List<ProducerRecord<String, String>> createSequence(int firstIndex, int endIndex) {
         return IntStream.range(firstIndex, endIndex)
                 .mapToObj(index -> new ProducerRecord<>(topic, 0, nowMillis + index, "key", "value"))
@@ -140,9 +213,7 @@ class OffsetFingerprintsTest extends BrokerFixture {
     private Source<String> createMirror(List<ProducerRecord<String, String>> records) throws Exception {
         String name = topic + "mirror";
         broker.createTopic(name, Map.of());
-        broker.produceRecords(records.stream()
-                .map(record -> new ProducerRecord<>(name, 0, record.timestamp(), record.key(), record.value()))
-                .toList());
+        broker.produceRecords(copyRecords(records));
         return KafkaSource.builder(cluster, name).build().decodeValues(Serializers.STRING);
     }
 

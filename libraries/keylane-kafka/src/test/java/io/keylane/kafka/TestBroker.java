@@ -252,14 +252,18 @@ final class TestBroker implements AutoCloseable {
 
     /** Sends {@code records} with a new producer and without a transaction, and returns the offset of the last. */
     long produceRecords(List<ProducerRecord<String, String>> records) throws ExecutionException, InterruptedException {
-        try (var producer = new KafkaProducer<>(
-                Map.of("bootstrap.servers", address), new StringSerializer(), new StringSerializer())) {
+        try (var producer = openPlainProducer(true)) {
             long offset = -1;
             for (var result : records.stream().map(producer::send).toList()) {
                 offset = result.get().offset();
             }
             return offset;
         }
+    }
+
+    KafkaProducer<String, String> openPlainProducer(boolean isIdempotent) {
+        Map<String, Object> config = Map.of("bootstrap.servers", address, "enable.idempotence", isIdempotent);
+        return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
     }
 
     /** Returns a producer with initialized transactions. */

@@ -83,7 +83,8 @@ public interface Source<T> {
     /**
      * Returns the offset for a result of {@link #computeFingerprint} on the original of this input. May block; several threads call it at once.
      *
-     * @throws ConnectorException if {@code partition} does not have exactly that position, or would repeat records after it
+     * @throws ConnectorException if {@code partition} does not have exactly that position
+     * @throws RepeatedRecordsException if it would repeat records after that position
      */
     default long findOffset(int partition, String fingerprint) {
         throw new ConnectorException("the source does not implement findOffset");

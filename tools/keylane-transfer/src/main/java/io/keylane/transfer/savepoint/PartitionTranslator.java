@@ -3,6 +3,7 @@ package io.keylane.transfer.savepoint;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.RepeatedRecordsException;
 import io.keylane.api.connector.Source;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.SourcePosition;
@@ -82,11 +83,11 @@ record PartitionTranslator(
         if (value.equals(Optional.of(expectedValue))) {
             return;
         }
+        long foundOffset = offset;
         try {
-            long foundOffset = source.findOffset(saved.partition(), expectedValue);
-            if (foundOffset != offset) {
-                throw createContradiction(origin, offset, foundOffset);
-            }
+            foundOffset = source.findOffset(saved.partition(), expectedValue);
+        } catch (RepeatedRecordsException exception) {
+            foundOffset = exception.getFoundOffset();
         } catch (ConnectorException exception) {
             if (usesFingerprints && !value.equals(Optional.of(Source.EXPIRED_FINGERPRINT))) {
                 throw new StartupException(
@@ -95,6 +96,9 @@ record PartitionTranslator(
                                 .formatted(origin, offset, describePartition(), exception.getMessage()),
                         exception);
             }
+        }
+        if (foundOffset != offset) {
+            throw createContradiction(origin, offset, foundOffset);
         }
     }
 

@@ -10,6 +10,7 @@ import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.RepeatedRecordsException;
 import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.ReplaySource.EndOffset;
 import io.keylane.api.connector.Source;
@@ -88,6 +89,20 @@ class OffsetTranslationTest {
             assertRefused(nameOffset(usesFingerprints, offset), manifest, mirror, "savepoint's at offset=105");
         }
         assertThat(translateOffsets(nameOffset(usesFingerprints, 105), manifest, mirror))
+                .containsExactly(105L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesContradictingOffsetInMirrorWithDuplicates(boolean usesFingerprints) throws IOException {
+        SavepointManifest manifest = createPlainManifest();
+        Topic mirror = createMirror("a", 1);
+        mirror.hasDuplicates = true;
+        Map<String, Source<?>> sources = Map.of("in", mirror);
+
+        assertRefused(BY_FINGERPRINT, manifest, sources, "it repeats records");
+        assertRefused(nameOffset(usesFingerprints, 104), manifest, sources, "savepoint's at offset=105");
+        assertThat(translateOffsets(nameOffset(usesFingerprints, 105), manifest, sources))
                 .containsExactly(105L);
     }
 
@@ -292,6 +307,7 @@ class OffsetTranslationTest {
         final String content;
         final int partitionCount;
         long offsetShift;
+        boolean hasDuplicates;
         long expiredOffset = -1;
         long endOffset = OffsetRange.NO_END;
         List<PartitionBoundary> boundaries = List.of();
@@ -333,7 +349,12 @@ class OffsetTranslationTest {
             if (!fingerprint.startsWith(getPrefix(partition))) {
                 throw new ConnectorException("it has other records");
             }
-            return Long.parseLong(fingerprint.substring(getPrefix(partition).length())) + offsetShift;
+            long offset =
+                    Long.parseLong(fingerprint.substring(getPrefix(partition).length())) + offsetShift;
+            if (hasDuplicates) {
+                throw new RepeatedRecordsException("it repeats records", offset);
+            }
+            return offset;
         }
 
         @Override
