@@ -47,8 +47,11 @@ public final class RunningVersionGuard {
      * {@code declared} has the running format: a savepoint of any other version is then restored for these workers.
      */
     static void checkCatalogs(StateCatalog running, StateCatalog imported, List<StateSchema> declared) {
-        List<StateSchema> runningSchemas =
-                running.schemas().stream().filter(schema -> !schema.isRemoved()).toList();
+        // A stored backfill is history, and does not show whether the workers declare it.
+        List<StateSchema> runningSchemas = running.schemas().stream()
+                .filter(schema -> !schema.isRemoved())
+                .map(schema -> schema.withMissedInput(null))
+                .toList();
         if (imported.findConflict(runningSchemas) != null) {
             return;
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.state.State;
+import io.keylane.protocol.MissedInput;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import java.util.List;
@@ -23,6 +24,18 @@ class RunningVersionGuardTest {
     void refusesFieldThatRunningWorkersWouldDiscard() {
         assertThatThrownBy(() -> RunningVersionGuard.checkCatalogs(RUNNING, EXTENDED, EXTENDED.schemas()))
                 .hasMessageContainingAll("state='profile'", "Upgrade the job first");
+    }
+
+    /** Release 0.4.0 stored no start offsets. */
+    @Test
+    void comparesFormatsOfJobThatHasHadBackfill() {
+        var backfill = new MissedInput.Backfill(List.of("replay"), "input", List.of(), true, null);
+        StateCatalog running = RUNNING.mapSchemas(schema -> schema.withMissedInput(MissedInput.NONE.withBackfill(backfill)));
+
+        assertThatCode(() -> RunningVersionGuard.checkCatalogs(running, running, RUNNING.schemas()))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> RunningVersionGuard.checkCatalogs(running, EXTENDED, EXTENDED.schemas()))
+                .hasMessageContaining("Upgrade the job first");
     }
 
     @Test
