@@ -16,8 +16,7 @@ def run_scenario(environment):
     outputs = {"ledger": "results", "audit": environment.directory / "audit-results"}
     environment.call_kafka("create", "results", 2)
     deployment = Deployment(environment, {"cluster.tls": "true"})
-    settings = {"ledger": {}, "audit": {"worker.job": "audit", "worker.job-arguments": deployment.format_arguments("events", outputs["audit"])}}
-    files = {name: deployment.write_configuration(deployment.directory / f"{name}.properties", settings[name]) for name in settings}
+    settings, files = deployment.configure_jobs(outputs["audit"])
     supervised = {name: (name.split("-")[0], {}) for name in deployment.processes}
     for name in settings:
         supervised[f"worker-{name}"] = ("worker", settings[name])

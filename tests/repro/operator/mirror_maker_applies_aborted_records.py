@@ -3,12 +3,11 @@
 transactions after the savepoint. With the manual's one setting, MirrorMaker commits their records, and the restored job applies them.
 --control adds isolation.level=read_committed, as the script also does once the manual names that.
 --case=identity mirrors all topics under their own names."""
-import os
-import subprocess
 import time
 from pathlib import Path
 
 from harness import BASE_PORT, IS_CONTROL, Cluster, InputGenerator, get_case, log_message, read_counts, run_script, wait_for_output, wait_until
+from mirror_maker import MirrorMaker
 
 
 def run_scenario(environment):
@@ -17,24 +16,11 @@ def run_scenario(environment):
     environment.call_kafka("create", "results", 2)
     primary_client, standby_client = environment.client, environment.start_broker(BASE_PORT + 2)
     standby_servers = f"127.0.0.1:{BASE_PORT + 2}"
-    settings = {
-        "clusters": "primary,standby", "primary.bootstrap.servers": environment.bootstrap_servers, "standby.bootstrap.servers": standby_servers,
-        "primary->standby.enabled": "true", "primary->standby.topics": ".*" if is_identity else "events",
-        "standby.exactly.once.source.support": "enabled", "dedicated.mode.enable.internal.rest": "true", "listeners": f"http://127.0.0.1:{BASE_PORT + 8}",
-        "rest.advertised.host.name": "127.0.0.1", "offset.flush.interval.ms": 1000, "refresh.topics.interval.seconds": 5, "emit.heartbeats.enabled": "false",
-        "sync.topic.acls.enabled": "false", "offset.storage.partitions": 1, "status.storage.partitions": 1, "replication.factor": 1,
-        **{f"{name}.replication.factor": 1 for name in (
-            "checkpoints.topic", "heartbeats.topic", "offset-syncs.topic", "offset.storage", "status.storage", "config.storage")}}
-    if IS_CONTROL or "isolation.level=read_committed" in Path("docs/operations/backup.md").read_text():
-        settings["primary.consumer.isolation.level"] = "read_committed"
-    if is_identity:
-        settings["replication.policy.class"] = "org.apache.kafka.connect.mirror.IdentityReplicationPolicy"
-    settings_file = environment.directory / "mm2.properties"
-    settings_file.write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
-    mirror_maker = environment.start_process(
-        ["java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-cp", os.environ["MIRROR_MAKER_CLASS_PATH"],
-         "org.apache.kafka.connect.mirror.MirrorMaker", settings_file],
-        stdout=(environment.directory / "mm2.log").open("w"), stderr=subprocess.STDOUT)
+    overrides = {"replication.policy.class": "org.apache.kafka.connect.mirror.IdentityReplicationPolicy"} if is_identity else {}
+    if not IS_CONTROL and "isolation.level=read_committed" not in Path("docs/operations/backup.md").read_text():
+        overrides["primary.consumer.isolation.level"] = "read_uncommitted"
+    mirror_maker = MirrorMaker(environment.directory, environment.bootstrap_servers, standby_servers, ".*" if is_identity else "events", BASE_PORT + 8,
+                               environment.processes, overrides=overrides).process
     primary = Cluster(environment, "primary")
     primary.start_cluster()
     accounts = [f"account-{index}" for index in range(50)]

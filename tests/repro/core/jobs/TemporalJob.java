@@ -24,14 +24,15 @@ public final class TemporalJob extends EventJob {
 
     void defineOperators(JobGraph graph, KafkaCluster kafka, Map<String, String> options) {
         boolean isChained = options.get("shape").equals("chained");
-        Source<Event> source = createInput(kafka, "input", options.get("input-ends"));
+        String topicPrefix = options.getOrDefault("topic-prefix", "");
+        Source<Event> source = createInput(kafka, topicPrefix + "input", options.get("input-ends"));
         if (options.containsKey("history")) {
             source = HybridSource.create(JsonLinesSource.create(Path.of(options.get("history")), EVENT_FORMAT), source, parseLongs(options.get("offsets")));
         }
         if (options.containsKey("drift")) graph.setMaxWatermarkDrift(Duration.ofMillis(Long.parseLong(options.get("drift"))));
         DataStream<Event> topic = graph.readFrom("input", source);
         DataStream<Event> input = addEventTime(topic);
-        DataStream<Event> second = addEventTime(graph.readFrom("second", createInput(kafka, "second", options.get("second-ends"))));
+        DataStream<Event> second = addEventTime(graph.readFrom("second", createInput(kafka, topicPrefix + "second", options.get("second-ends"))));
         DataStream<Event> ordered = writeEvents(kafka, "ordered", keyEvents(input, Event::key).orderByEventTime(Event::time).process("ordered", new Digest()));
         DataStream<Event> base = isChained ? ordered : input;
         DataStream<Event> pairs = writeEvents(kafka, "join", groupEvents(base, 211).joinWithin("join", groupEvents(second, 211),

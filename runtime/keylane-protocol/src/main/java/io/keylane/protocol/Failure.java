@@ -17,7 +17,7 @@ public record Failure(boolean isFatal, String message, String operator, int part
 
     /** Returns the command that skips the failed record, without the option that selects the cluster, or else nothing. */
     public String formatSkipCommand() {
-        String word = source.matches("\\w[\\w.-]*") ? source : "-- '" + source.replace("'", "'\\''") + "'";
+        String word = source.matches("\\w[\\w.@-]*") ? source : "-- '" + source.replace("'", "'\\''") + "'";
         return source.isEmpty() ? "" : "keylane skip %s %d %d".formatted(word, partition, offset);
     }
 

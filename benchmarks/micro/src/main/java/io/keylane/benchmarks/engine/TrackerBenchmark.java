@@ -31,6 +31,7 @@ import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OperatorKey;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.keyed.StoredLocations;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.engine.timer.TimerService;
@@ -42,7 +43,6 @@ import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.testing.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -146,7 +146,13 @@ public class TrackerBenchmark extends EngineBenchmark {
                 new StateSchema("counter", COUNT.getName(), StateSchema.Kind.VALUE, "", "", "")));
         var operation = new Operation.Process<Object, Object, Object>(
                 "counter", record -> record, serializer, serializer, function, function.getStates(), null);
-        return new KeyedOperator(operation, catalog, operatorWatermarks, List.of("input"), Set.of(), function);
+        return new KeyedOperator(
+                operation,
+                catalog,
+                operatorWatermarks,
+                List.of("input"),
+                new StoredLocations(List.of(), List.of()),
+                function);
     }
 
     /** Counts each key's records. It emits nothing, and is also the executor's listener. */

@@ -64,12 +64,12 @@ final class SkipRequests {
         List<SourcePosition> positions = job.recoveryPoint().positions();
         SourcePosition position =
                 positions.stream().filter(record::isInPartition).findFirst().orElse(null);
-        if (position == null) {
+        if (position == null && !hasFailedAfterOrdering(job, record)) {
             return "the job's sources and their partition counts are "
                     + positions.stream()
                             .collect(
                                     Collectors.groupingBy(SourcePosition::source, TreeMap::new, Collectors.counting()));
-        } else if (isCovered(job, record) && !isUnapplied(job, request)) {
+        } else if (position != null && record.isCoveredBy(position) && !isUnapplied(job, request)) {
             return "the job has processed that partition "
                     + (position.hasEnded() ? "to its end" : "up to offset=" + position.offset());
         }
@@ -87,13 +87,19 @@ final class SkipRequests {
     private static boolean isUnapplied(JobRecord job, Request request) {
         LogReplay replay = job.recoveryPoint().findPendingReplay();
         Failure failure = findFailureOf(job, request.record());
-        if (failure != null && followsOrdering(job, failure.operator())) {
+        if (hasFailedAfterOrdering(job, request.record())) {
             return true;
         }
         // The last failure outlives its attempt, but a halted attempt has committed nothing since.
         return replay != null
                 && (request.logVersion().equals(replay.computeVersion())
                         || (failure != null && !job.lifecycle().isActive()));
+    }
+
+    /** Such a record has no position if other input has replaced its source. */
+    private static boolean hasFailedAfterOrdering(JobRecord job, SkippedRecord record) {
+        Failure failure = findFailureOf(job, record);
+        return failure != null && followsOrdering(job, failure.operator());
     }
 
     /** Returns whether the running replay is about to show whether the record fails again. */

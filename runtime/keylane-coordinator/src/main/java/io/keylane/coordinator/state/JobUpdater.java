@@ -228,10 +228,9 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 .toList());
     }
 
-    /** A skip names an offset of one input, and must not apply to the input that replaces it. */
+    /** A skip names an offset of one input, and must not apply to the input that replaces it. That of a stored record may have no position. */
     private boolean keepsInputOf(SkippedRecord skipped) {
-        Optional<String> identity = findIdentity(recoveryPoint, skipped);
-        return identity.isPresent() && identity.equals(findIdentity(job.recoveryPoint(), skipped));
+        return findIdentity(recoveryPoint, skipped).equals(findIdentity(job.recoveryPoint(), skipped));
     }
 
     private static Optional<String> findIdentity(RecoveryPoint point, SkippedRecord skipped) {

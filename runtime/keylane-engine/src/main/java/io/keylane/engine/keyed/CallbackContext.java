@@ -235,14 +235,16 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public String getRecordLocation() {
-        return getInvocation().getLocation().formatLocation();
+        Invocation invocation = getInvocation();
+        return invocation.key.operator.storedLocations.formatLocation(invocation.getLocation());
     }
 
     @Override
     public boolean resumeRecord(String location) {
         Invocation invocation = getInvocation();
-        invocation.storedLocation = RecordLocation.parseLocation(location);
-        return !invocation.key.operator.skippedLocations.contains(invocation.storedLocation);
+        StoredLocations locations = invocation.key.operator.storedLocations;
+        invocation.storedLocation = locations.resolveLocation(location);
+        return !locations.isSkipped(invocation.storedLocation);
     }
 
     @Override

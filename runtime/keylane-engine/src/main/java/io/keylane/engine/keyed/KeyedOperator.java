@@ -16,7 +16,6 @@ import io.keylane.protocol.TtlHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A keyed operation of the graph, bound to its state ids and its downstream operators. */
@@ -45,7 +44,7 @@ public final class KeyedOperator {
     private final long[] restoredWatermarks;
     final long[] restoredCleanupWatermarks;
 
-    final Set<RecordLocation> skippedLocations;
+    final StoredLocations storedLocations;
 
     private final boolean isOrdered;
     private final long maxRestoredWatermark;
@@ -58,12 +57,12 @@ public final class KeyedOperator {
             StateCatalog catalog,
             OperatorWatermarks watermarks,
             List<String> sourceNames,
-            Set<RecordLocation> skippedLocations,
+            StoredLocations storedLocations,
             Output<Object> output) {
         this.operation = catalog.bindKeySerializer(operation);
         this.output = output;
         this.sourceNames = sourceNames;
-        this.skippedLocations = skippedLocations;
+        this.storedLocations = storedLocations;
         isOrdered = operation.states().stream()
                 .anyMatch(state -> state.getName().equals(OrderingFunction.RECORDS_STATE_NAME));
         id = catalog.getStateId(operation.name(), "");

@@ -12,7 +12,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OutboxTarget;
-import io.keylane.engine.keyed.RecordLocation;
+import io.keylane.engine.keyed.StoredLocations;
 import io.keylane.engine.output.DestinationTag;
 import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
@@ -21,7 +21,6 @@ import io.keylane.protocol.StateCatalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class Pipeline {
 
     private final JobGraph graph;
     private final StateCatalog catalog;
-    private final Set<RecordLocation> skippedLocations;
+    private final StoredLocations storedLocations;
     private final @Nullable Fragment fragment;
     private final SourceDriver sources;
     private final RecordRouter router;
@@ -45,7 +44,7 @@ final class Pipeline {
     Pipeline(
             JobGraph graph,
             StateCatalog catalog,
-            Set<RecordLocation> skippedLocations,
+            StoredLocations storedLocations,
             @Nullable Fragment fragment,
             SourceDriver sources,
             RecordRouter router,
@@ -55,7 +54,7 @@ final class Pipeline {
             long maxBufferedOutputBytes) {
         this.graph = graph;
         this.catalog = catalog;
-        this.skippedLocations = skippedLocations;
+        this.storedLocations = storedLocations;
         this.fragment = fragment;
         this.sources = sources;
         this.router = router;
@@ -110,7 +109,7 @@ final class Pipeline {
                 catalog,
                 watermarks,
                 graph.listSourceNames(),
-                skippedLocations,
+                storedLocations,
                 createOutput(node, DeadLetterScope.NONE)));
     }
 

@@ -2,7 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.keyed.OutboxTarget;
-import io.keylane.engine.keyed.RecordLocation;
+import io.keylane.engine.keyed.StoredLocations;
 import io.keylane.engine.keyed.TimerDispatcher;
 import io.keylane.engine.routing.ExchangeInput;
 import io.keylane.engine.routing.PrefetchWindow;
@@ -81,7 +81,7 @@ final class RecordInput {
         pipeline = new Pipeline(
                 context.graph(),
                 assignment.catalog(),
-                RecordLocation.collectLocations(assignment.skippedRecords()),
+                new StoredLocations(assignment.partitions(), assignment.skippedRecords()),
                 context.fragment(),
                 sources,
                 router,

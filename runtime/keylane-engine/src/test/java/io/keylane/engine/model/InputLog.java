@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 
 /** A partitioned source in memory. An offset without a record stands for a transaction marker. */
 public final class InputLog<T> implements Source<T> {
-    private static final String IDENTITY = "input";
+    public String identity = "input";
 
     private final List<List<Optional<T>>> partitions = new ArrayList<>();
     private final List<Reader> waitingReaders = new ArrayList<>();
@@ -116,7 +116,7 @@ public final class InputLog<T> implements Source<T> {
     public List<PartitionOffset> discoverPartitions() {
         return IntStream.range(0, partitions.size())
                 .mapToObj(partition -> new PartitionOffset(
-                        partition, isReplaced ? "other" : IDENTITY, startsAtEnd ? getEndOffset(partition) : 0))
+                        partition, isReplaced ? "other" : identity, startsAtEnd ? getEndOffset(partition) : 0))
                 .toList();
     }
 

@@ -30,7 +30,8 @@ class RunningVersionGuardTest {
     @Test
     void comparesFormatsOfJobThatHasHadBackfill() {
         var backfill = new MissedInput.Backfill(List.of("replay"), "input", List.of(), true, null);
-        StateCatalog running = RUNNING.mapSchemas(schema -> schema.withMissedInput(MissedInput.NONE.withBackfill(backfill)));
+        StateCatalog running =
+                RUNNING.mapSchemas(schema -> schema.withMissedInput(MissedInput.NONE.withBackfill(backfill)));
 
         assertThatCode(() -> RunningVersionGuard.checkCatalogs(running, running, RUNNING.schemas()))
                 .doesNotThrowAnyException();
