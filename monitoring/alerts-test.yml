@@ -13,6 +13,7 @@ tests:
       - {series: 'keylane_job_findings{job_name="fraud",cause="STATE_LOST"}', values: 0x30 1x30}
       - {series: 'keylane_job_findings{job_name="fraud",cause="CONNECTOR_UNREACHABLE"}', values: 0x30 1x30}
       - {series: 'keylane_job_findings{job_name="fraud",cause="LINK_DOWN"}', values: 0x30 1x30}
+      - {series: 'keylane_job_findings{job_name="fraud",cause="BACKFILL_SUSPENDED"}', values: 0x30 1x30}
       - {series: 'keylane_job_checkpoint_duration_seconds{job_name="fraud"}', values: 0.1x30 3x30}
       - {series: 'keylane_job_slow_keys{job_name="fraud"}', values: 0x30 1x30}
       - {series: 'keylane_job_watermark_seconds{job_name="fraud"}', values: 0+60x30 1800x30}
@@ -37,6 +38,7 @@ tests:
           - {labels: '{alertname="KeylaneStateLost"}', value: 1}
           - {labels: '{alertname="KeylaneConnectorUnreachable"}', value: 1}
           - {labels: '{alertname="KeylanePartialFailure"}', value: 1}
+          - {labels: '{alertname="KeylaneBackfillSuspended"}', value: 1}
           - {labels: '{alertname="KeylaneSlowKey"}', value: 1}
           - {labels: '{alertname="KeylaneWatermarkStuck"}', value: 1}
           - {labels: '{alertname="KeylaneUnderReplicated"}', value: 1}

@@ -65,6 +65,14 @@ groups:
         annotations:
           summary: "{{ $labels.job_name }} cannot reach its source or sink"
           runbook: docs/operations/runbook.md#the-job-is-not-running
+      - alert: KeylaneBackfillSuspended
+        expr: keylane_job_findings{cause="BACKFILL_SUSPENDED"} > 0
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.job_name }} has a backfill that waits at invalid input"
+          runbook: docs/operations/runbook.md#the-job-is-not-running
       - alert: KeylanePartialFailure
         expr: keylane_job_findings{cause=~"LINK_DOWN|WORKER_EXCLUDED|WORKER_SLOW"} > 0
         for: 5m

@@ -16,6 +16,7 @@ The delimiter is now the one whose header matches the row class, so `a;b;"Price,
 
 **Left.** Two lone quotes that form a valid cell still hide the rows between them, since that is valid CSV.
 
-**Tests.** `CsvFormatTest.rejectsOnlyTheMalformedRow` and `continuesAfterQuoteThatIsOpenBeyondTheCellLimit`. 1,500 random well-formed files gave the same rows and numbers as with 0.4.0, so stored offsets stay valid.
+**Tests.** `CsvFormatTest.rejectsOnlyTheMalformedRow` and `continuesAfterQuoteThatIsOpenBeyondTheCellLimit`. `InvalidRowIT` runs both remedies, `skip` and dead letters.
+1,500 random well-formed files gave the same rows and numbers as with 0.4.0, so stored offsets stay valid.
 
 **Cost.** The text is copied once more. A whole file in Latin-1 now gives one dead letter per row with such a byte, as in JSON Lines.

@@ -17,4 +17,4 @@ or a renamed state for corrected input. A changed file suspends the backfill too
 
 **Test.** `InvalidHistoryTest` runs each remedy.
 
-**Cost.** The worker's report has another field. A job with an invalid history row is `Degraded` instead of `FAILED`, so an alert on its state alone misses it.
+**Cost.** The worker's report has another field. A job with an invalid history row is `Degraded` instead of `FAILED`, so it has an alert of its own.

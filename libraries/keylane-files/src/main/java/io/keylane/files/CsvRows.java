@@ -71,7 +71,7 @@ final class CsvRows implements Closeable {
 
     String formatRow() {
         return error != null
-                ? text.getText(0, rowEnd).stripTrailing()
+                ? text.formatText(rowEnd).stripTrailing()
                 : cells.stream()
                         .map(cell -> '"' + cell.replace("\"", "\"\"") + '"')
                         .collect(Collectors.joining(","));

@@ -86,6 +86,15 @@ final class CsvText extends Reader {
         return text.substring(rowStart + start, rowStart + end);
     }
 
+    /** Shows malformed bytes as the replacement character. */
+    String formatText(int end) {
+        var formatted = new StringBuilder();
+        getText(0, end)
+                .codePoints()
+                .forEach(codePoint -> formatted.appendCodePoint(codePoint == MALFORMED_BYTES ? '\uFFFD' : codePoint));
+        return formatted.toString();
+    }
+
     boolean hasMalformedBytes(int end) {
         return mayBeMalformed && getText(0, end).codePoints().anyMatch(codePoint -> codePoint == MALFORMED_BYTES);
     }
