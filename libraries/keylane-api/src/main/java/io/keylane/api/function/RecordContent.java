@@ -59,6 +59,7 @@ final class RecordContent {
                                 start -> Arrays.equals(input, 0, input.length, original, start, start + input.length));
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // A format's input is also a whole array.
     private void addMembers(Object value) {
         if (value instanceof Collection<?> elements) {
             elements.forEach(this::addObject);
