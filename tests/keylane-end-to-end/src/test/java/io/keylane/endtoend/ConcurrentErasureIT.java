@@ -63,6 +63,21 @@ class ConcurrentErasureIT extends AccountClusterFixture {
 
         runCommand("savepoint restore --replace", directorySavepoint).requireSuccess();
         assertThat(exportKeys()).isEqualTo(listKeysFrom(2));
+        eraseKeyDuringDeletion(2);
+    }
+
+    /** The savepoint is deleted, as by a schedule, after the erasure has read it. */
+    private void eraseKeyDuringDeletion(long key) {
+        var deletion = new CompletableFuture<Keylane.Result>();
+        server.setHook((objectKey, isWrite) -> {
+            if (isWrite && objectKey.endsWith("manifest.json")) {
+                server.setHook((laterKey, isLaterWrite) -> {});
+                deletion.complete(runCommand("savepoint delete", BUCKET_SAVEPOINT));
+                throw LocalS3Server.createError(412, "PreconditionFailed");
+            }
+        });
+        runCommand("state erase --no-wait", BulkJob.OPERATOR, key).requireSuccess();
+        assertThat(deletion).isCompletedWithValueMatching(result -> result.exitCode() == 0);
     }
 
     /** Both savepoints have pinned a checkpoint before the deletion. The coordinators list only that in the bucket. */

@@ -1,6 +1,7 @@
 package io.keylane.transfer.edit;
 
 import io.keylane.admin.ClusterClient;
+import io.keylane.admin.Polling;
 import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Applies one erasure to the job's registered savepoints and to {@code namedSavepoints}.
@@ -35,11 +37,16 @@ record SavepointErasures(
         SavepointAccess savepointAccess,
         BiPredicate<SavepointLocation, SavepointManifest> isFromOtherPath,
         Duration lockTimeout) {
+    /** A deletion removes the files first, and the registration afterwards. */
+    private static final Duration DEREGISTRATION_TIMEOUT = Duration.ofSeconds(5);
+
+    private record UnreachedSavepoint(String path, String description) {}
+
     /** Returns the indexes of the keys that had an entry, and adds what it could not reach to {@code failures}. See {@link SavepointEraser#eraseKeys}. */
     Set<Integer> eraseKeys(boolean isDeferred, Consumer<String> output, List<String> failures) throws IOException {
         Set<SavepointAddress> addresses = new LinkedHashSet<>(namedSavepoints);
         List<SavepointLocation> reachedLocations = new ArrayList<>();
-        Set<String> unreachedSavepoints = new LinkedHashSet<>();
+        Set<UnreachedSavepoint> unreachedSavepoints = new LinkedHashSet<>();
         Set<SavepointAddress> sharedSavepoints = new LinkedHashSet<>();
         for (SavepointLocation location : waitForWriters(unreachedSavepoints)) {
             if (location.equals(SavepointLocation.UNLISTED)) {
@@ -49,14 +56,20 @@ record SavepointErasures(
                 continue;
             }
             String failure = RegisteredSavepoints.findAccessFailure(location, savepointAccess);
+            boolean isShared = false;
+            try {
+                isShared = failure == null
+                        && isFromOtherPath.test(
+                                location,
+                                SavepointManifest.readManifest(
+                                        new SavepointAddress(location.path()).openStorage(savepointAccess)));
+            } catch (IOException | StartupException exception) {
+                failure = ObjectStoreException.describeFailure(exception);
+            }
             if (failure == null && RegisteredSavepoints.isRegisteredStorage(location, savepointAccess)) {
                 reachedLocations.add(location);
             }
-            if (failure == null
-                    && isFromOtherPath.test(
-                            location,
-                            SavepointManifest.readManifest(
-                                    new SavepointAddress(location.path()).openStorage(savepointAccess)))) {
+            if (failure == null && isShared) {
                 sharedSavepoints.add(new SavepointAddress(location.path()));
             } else if (failure == null) {
                 addresses.add(new SavepointAddress(location.path()));
@@ -115,15 +128,28 @@ record SavepointErasures(
                                 : "Erased %d keys from %s."
                                         .formatted(rewrite.matchedIndexes().size(), address));
             } catch (IOException | StartupException exception) {
-                unreachedSavepoints.add("%s (%s)".formatted(address, ObjectStoreException.describeFailure(exception)));
+                unreachedSavepoints.add(new UnreachedSavepoint(
+                        address.text(), "%s (%s)".formatted(address, ObjectStoreException.describeFailure(exception))));
             }
         }
-        if (!unreachedSavepoints.isEmpty()) {
+        if (!Polling.waitUntil(DEREGISTRATION_TIMEOUT, () -> tryRemoveDeleted(unreachedSavepoints))) {
             failures.add(("these savepoints: %s.%nRepeat the command on a machine that can write them."
                             + " For one that no longer exists, run 'keylane savepoint forget'")
-                    .formatted(String.join("; ", unreachedSavepoints)));
+                    .formatted(unreachedSavepoints.stream()
+                            .map(UnreachedSavepoint::description)
+                            .collect(Collectors.joining("; "))));
         }
         return allMatchedIndexes;
+    }
+
+    /** Removes the savepoints that another command, such as a schedule, has deleted meanwhile. Returns whether none remains. */
+    private boolean tryRemoveDeleted(Set<UnreachedSavepoint> savepoints) {
+        List<String> listedPaths = client.listSavepoints(jobName).stream()
+                .map(SavepointLocation::path)
+                .toList();
+        savepoints.removeIf(savepoint -> !listedPaths.contains(savepoint.path())
+                && !namedSavepoints.contains(new SavepointAddress(savepoint.path())));
+        return savepoints.isEmpty();
     }
 
     /** A rewrite would lose the evidence of which runs have the keys, so a repeated erasure would no longer name these savepoints. */
@@ -138,7 +164,7 @@ record SavepointErasures(
     }
 
     /** Returns the current locations of the savepoints that are listed now. The writer of any other finds the erasure, and saves a later checkpoint. */
-    private List<SavepointLocation> waitForWriters(Set<String> unreachedSavepoints) {
+    private List<SavepointLocation> waitForWriters(Set<UnreachedSavepoint> unreachedSavepoints) {
         var registered = new RegisteredSavepoints(client, jobName);
         List<SavepointLocation> locations = new ArrayList<>();
         for (SavepointLocation location : registered.listLocations()) {
@@ -157,7 +183,8 @@ record SavepointErasures(
         return locations;
     }
 
-    private static String describeFailure(SavepointLocation location, String failure) {
-        return "%s on %s (%s)".formatted(location.path(), location.host(), failure);
+    private static UnreachedSavepoint describeFailure(SavepointLocation location, String failure) {
+        return new UnreachedSavepoint(
+                location.path(), "%s on %s (%s)".formatted(location.path(), location.host(), failure));
     }
 }
