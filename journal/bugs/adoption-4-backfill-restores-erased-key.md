@@ -4,7 +4,7 @@
 
 **Cause.** The erasure did not count a backfill's unread input as a holder of the key.
 
-**Fix.** `UnfinishedBackfills` finds the backfills that reach the operator or a `--map`. The erasure first waits for them. It exits with 1 and names one that outlasts `--timeout`, has no worker, begins during the command, or runs under `--no-wait`; the keys are deleted all the same.
+**Fix.** `UnfinishedBackfills` finds the backfills that reach the operator or a `--map`. The erasure first waits for them. It exits with 1 and names one that outlasts `--timeout`, is suspended or has no worker, begins during the command, or runs under `--no-wait`; the keys are deleted all the same.
 It also names a savepoint with such a backfill, which a restore would continue.
 
 **Rejected.** A filter of erased keys in the workers. It would keep a hash of each key in the state, and cannot see the map keys that a function derives from a record.

@@ -21,7 +21,6 @@ class ScriptedKnownIssueIT {
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
             broadcast-7, broadcast/service_outage_stops_output.py
-            erasure-9, erasure/erasure_of_crashed_job_waits.py
             listed-8, listed/unassigned_worker_resumes_stopped_job.py
             gateway-15, gateway/lookup_names_unlisted_checkpoint.py
             """)

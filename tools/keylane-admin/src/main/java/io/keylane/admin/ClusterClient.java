@@ -101,7 +101,7 @@ public final class ClusterClient {
         return new ClusterClient(access, client, jobParameters, retryTimeout, newReplayer);
     }
 
-    /** Has the logged records of a crashed job applied, without which its state can be neither pinned nor edited. */
+    /** Has the logged records of a crashed job applied, or else its output published. A pin needs the former, and an edit both. */
     public void alignState() {
         replayer.accept(this);
     }

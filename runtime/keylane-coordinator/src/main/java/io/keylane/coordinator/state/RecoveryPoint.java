@@ -211,6 +211,11 @@ public record RecoveryPoint(
         return RecordCount.addCounts(earlierRecordCounts, attemptRecordCounts);
     }
 
+    /** Returns whether there are logged records, or output that is not known to be published. An edit must follow both. */
+    public boolean hasPendingWork() {
+        return !isAligned() || !listPendingOutputEpochs(publishedEpoch).isEmpty();
+    }
+
     /** Returns whether the input is bounded, and all its output is visible. */
     public boolean isFinished() {
         return finalEpoch > 0 && publishedEpoch >= finalEpoch;

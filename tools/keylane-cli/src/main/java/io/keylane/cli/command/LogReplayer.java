@@ -19,12 +19,13 @@ import io.keylane.worker.ReplayWorker;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Brings a job that has crashed at an unaligned checkpoint to an aligned one with the same offsets, in this process. */
+/** Brings a crashed job to an aligned checkpoint with the same offsets, in this process. If it has one already, it publishes its output. */
 final class LogReplayer {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
@@ -36,7 +37,11 @@ final class LogReplayer {
                 && status.workers().stream().anyMatch(StatusResponse.WorkerStatus::isAlive)) {
             return;
         }
-        System.err.println("The job has no running worker. Applying the records that its last checkpoint has logged.");
+        boolean isUnaligned = client.describeOutput().isUnaligned();
+        System.err.println("The job has no running worker. "
+                + (isUnaligned
+                        ? "Applying the records that its last checkpoint has logged."
+                        : "Publishing the output of its last checkpoint."));
         var failure = new AtomicReference<String>();
         ClusterAccess access = client.getAccess();
         int crashedAttempt = status.attempt();
@@ -52,12 +57,13 @@ final class LogReplayer {
                     Installation.getCurrent().homeDirectory(),
                     failure::set);
             try (worker) {
-                awaitReplay(
-                        client,
-                        crashedAttempt,
-                        () -> failure.get() != null
-                                ? failure.get()
-                                : findJobFailure(client.getStatus(), crashedAttempt));
+                Supplier<@Nullable String> findFailure = () ->
+                        failure.get() != null ? failure.get() : findJobFailure(client.getStatus(), crashedAttempt);
+                if (isUnaligned) {
+                    awaitReplay(client, crashedAttempt, findFailure);
+                } else {
+                    awaitPublication(client, crashedAttempt, findFailure);
+                }
             }
         }
     }
@@ -94,7 +100,25 @@ final class LogReplayer {
                                 PROGRESS_TIMEOUT.toSeconds(), client.getStatus().reason()));
             }
         }
-        // Leaving before the stop would count as the loss of a worker.
+        awaitHalt(client);
+    }
+
+    private static void awaitPublication(
+            ClusterClient client, int crashedAttempt, Supplier<@Nullable String> findFailure) {
+        BooleanSupplier isFinished =
+                () -> client.describeOutput().pendingEpochs().isEmpty() || hasWorker(client.getStatus());
+        Polling.waitUntil(PROGRESS_TIMEOUT, () -> isFinished.getAsBoolean() || findFailure.get() != null);
+        if (!isFinished.getAsBoolean()) {
+            throw new StartupException("Cannot publish the job's output: "
+                    + Objects.requireNonNullElse(
+                            findFailure.get(), client.getStatus().reason()));
+        } else if (client.getStatus().attempt() > crashedAttempt) {
+            awaitHalt(client);
+        }
+    }
+
+    /** Leaving before the stop would count as the loss of a worker. */
+    private static void awaitHalt(ClusterClient client) {
         Polling.waitUntil(PROGRESS_TIMEOUT, () -> {
             StatusResponse status = client.getStatus();
             return status.jobState() == JobState.STOPPED

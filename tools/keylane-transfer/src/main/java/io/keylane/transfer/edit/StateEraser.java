@@ -6,6 +6,7 @@ import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.ErasureStatus;
+import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
@@ -195,11 +196,11 @@ public final class StateEraser {
         return addresses;
     }
 
-    /** Returns whether {@code start} had unfinished backfills that have now finished. It waits only while the job has a worker. */
+    /** Returns whether {@code start} had unfinished backfills that have now finished. */
     private boolean waitForBackfills(UnfinishedBackfills backfills, PinnedCheckpoint start) {
         long startNanos = System.nanoTime();
         List<String> sources = backfills.listSources(start.catalog(), start.positions());
-        while (!sources.isEmpty() && System.nanoTime() - startNanos < purgeTimeout.toNanos() && isJobActive()) {
+        while (!sources.isEmpty() && System.nanoTime() - startNanos < purgeTimeout.toNanos() && canBackfillAdvance()) {
             progress.recordWait("the backfill from the sources " + sources);
             Polling.sleepFor(STATUS_INTERVAL);
             PinnedCheckpoint current = client.describeRecoveryPoint();
@@ -211,10 +212,11 @@ public final class StateEraser {
         return false;
     }
 
-    private boolean isJobActive() {
+    private boolean canBackfillAdvance() {
         StatusResponse status = client.getStatus();
         return status.jobState() != JobState.FAILED
                 && status.jobState() != JobState.STOPPED
+                && status.findings().stream().noneMatch(finding -> finding.cause() == Finding.Cause.BACKFILL_SUSPENDED)
                 && status.workers().stream().anyMatch(StatusResponse.WorkerStatus::isPossiblyAlive);
     }
 

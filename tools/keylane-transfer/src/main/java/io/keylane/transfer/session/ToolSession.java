@@ -4,6 +4,7 @@ import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
+import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.node.ClientEnvironment;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.message.EditMessage.EditGrant;
@@ -34,6 +35,10 @@ public final class ToolSession implements AutoCloseable {
         T applyEdit(ToolSession session, StateEditor editor, EditGrant grant) throws IOException;
     }
 
+    private static final class NoPublisherException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     private final CompletableFuture<Boolean> loopFailure = new CompletableFuture<>();
     private final ClientEnvironment environment;
 
@@ -42,7 +47,7 @@ public final class ToolSession implements AutoCloseable {
                 access.securityDirectory(), access.isTlsEnabled(), loopFailure::completeExceptionally);
     }
 
-    /** Interrupts the job and runs {@code edit}, again if another attempt fences it. It waits up to {@code queueTimeout} for other edits, and for the job's output. */
+    /** Interrupts the job and runs {@code edit}, again if another attempt fences it. It waits up to {@code queueTimeout} for other edits, and for the job's output, which it publishes itself if the job has no worker. */
     public static <T> T runEdit(
             ClusterClient client, String jobName, Duration queueTimeout, ProgressReporter progress, Edit<T> edit)
             throws IOException {
@@ -54,19 +59,32 @@ public final class ToolSession implements AutoCloseable {
                         jobName,
                         null,
                         ClientSettings.DEFAULT);
+                boolean mayPublish = attemptCount < MAX_ATTEMPT_COUNT;
                 EditGrant grant = session.awaitGrant(
                         session.submitStep(editor::startEdit),
                         START_TIMEOUT,
                         queueTimeout,
-                        editor::getWaitReason,
+                        () -> mayPublish ? requirePublisher(client, editor.getWaitReason()) : editor.getWaitReason(),
                         progress);
                 return edit.applyEdit(session, editor, grant);
+            } catch (NoPublisherException exception) {
+                // The session is closed by now: a waiting editor would keep the job from completing a checkpoint.
+                client.alignState();
             } catch (EditException exception) {
                 if (!exception.isFenced() || attemptCount == MAX_ATTEMPT_COUNT) {
                     throw new StartupException(String.valueOf(exception.getMessage()), exception);
                 }
             }
         }
+    }
+
+    /** Returns {@code waitReason}, unless that is unpublished output of a job without a worker. */
+    private static String requirePublisher(ClusterClient client, String waitReason) {
+        if (waitReason.contains(EditReasons.UNPUBLISHED_OUTPUT)
+                && client.getStatus().workers().stream().noneMatch(WorkerStatus::isPossiblyAlive)) {
+            throw new NoPublisherException();
+        }
+        return waitReason;
     }
 
     public Environment getEnvironment() {

@@ -137,11 +137,12 @@ public final class WorkerRegistry {
                 .toList();
     }
 
-    /** Returns a command that should replay the exchange log of {@code job} because no worker will, or null. */
+    /** Returns a command that should replay the exchange log of {@code job} or publish its output, because no worker will, or null. */
     public @Nullable WorkerSession findReplayTool(JobRecord job) {
         return sessions.values().stream()
                 .filter(session -> session.isReplayTool && session.isAdmitted && !session.isKnownTo(job))
-                .filter(tool -> !job.recoveryPoint().isAligned() && canReplayLog(tool, job) && !hasResumingWorker(job))
+                .filter(tool ->
+                        job.recoveryPoint().hasPendingWork() && canReplayLog(tool, job) && !hasResumingWorker(job))
                 .findFirst()
                 .orElse(null);
     }
@@ -333,7 +334,7 @@ public final class WorkerRegistry {
 
     /** The replay runs the job's functions and publishes their output, so the command must not bring another version. */
     private void decideToolAdmission(WorkerSession tool, @Nullable JobRecord job) {
-        tool.isAdmitted = job == null || job.recoveryPoint().isAligned() || canReplayLog(tool, job);
+        tool.isAdmitted = job == null || !job.recoveryPoint().hasPendingWork() || canReplayLog(tool, job);
         if (!tool.isAdmitted) {
             refuseWorker(
                     tool,
