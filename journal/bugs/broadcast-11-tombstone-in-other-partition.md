@@ -8,7 +8,20 @@
 
 Rejected: the first fact alone is sound, but refuses the old keys of every compacted topic with several partitions.
 
-What remains: a topic whose surviving records all match a default partitioner has no trace of a move. That happens by chance with very few keys, or if someone deletes a moved key's old copy with a tombstone to its old partition; that tombstone deletes the key only until it expires. `guarantees.md` has the assumption, and `findsKeyThatHasMovedAndReturned` is its expected failure.
+**No fix exists for the rest,** so `guarantees.md` has it as an assumption. Take a topic with two partitions, and a key `a` whose default partition is 0.
+
+1. `a` is written to partition 0. Partition 1 gets two values of `b`, and its tombstone.
+2. `a` is written to partition 0. Partition 1 gets a value of `b`, a tombstone for `a` from another partitioner, and the tombstone of `b`.
+
+In both, the cleaner leaves equal offsets, times, bytes and settings: `a` in partition 0, and a gap in partition 1. A worker that starts then, perhaps as the job's first, has no other input.
+It must apply `a` in the first history, which is any ordinary compacted topic, so it applies it in the second too. A key that two additions have moved and returned gives the same pair.
+
+Considered, and not built:
+
+- A tombstone removes only the value of its own partition, as with key bytes (inputs-4). All workers then agree, but after each addition, deletions fail at once.
+- Workers write the missing tombstone, or checkpoints store the deletions. Both need a job that runs while the tombstone exists, which a new or restored one has not.
+
+The expected failure `findsKeyThatHasMovedAndReturned` is deleted, because it demanded another result for the input of `findsNoMoveWithoutAddition`.
 
 **Tests.** `BroadcastScenarioTest.refusesValueWhoseTombstoneAnotherPartitionMayHaveRemoved`, `KeyPlacementCheckTest`.
 

@@ -153,6 +153,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
                 response = new Response(records, idleCursors.isEmpty() ? new RecordCursor() : idleCursors.pop());
                 openResponseCount++;
                 response.cursor.openRecords(records);
+                output.reportReplica(partitionQueue.partition, records.getReplicaId());
                 if (records.getMaxRemovalMillis() != Long.MIN_VALUE) {
                     output.reportRemovedRecords(partitionQueue.partition, records.getMaxRemovalMillis());
                 }

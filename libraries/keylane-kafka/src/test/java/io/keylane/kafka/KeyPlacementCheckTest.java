@@ -2,9 +2,7 @@ package io.keylane.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.keylane.testsupport.KnownIssue;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
@@ -41,21 +39,6 @@ class KeyPlacementCheckTest {
         }
 
         assertThat(check.getMaxMovedTimeMillis()).isEqualTo(Long.MAX_VALUE);
-    }
-
-    @Test
-    @KnownIssue("The remaining records equal those of a topic that has always had the present count.")
-    void findsKeyThatHasMovedAndReturned() {
-        for (int index = 0; index < 100; index++) {
-            byte[] key = ("rule-" + index).getBytes(UTF_8);
-            // Partition 0 holds the key with one partition and with six. Most counts between select another.
-            if (KeyPlacement.JAVA_PRODUCER.selectPartition(KeyPlacement.computeHashes(key), PARTITION_COUNT) == 0) {
-                check.addRecord(new ConsumerRecord<>("rules", 0, index, key, key), 10);
-            }
-        }
-
-        assertThatThrownBy(() -> assertThat(check.getMaxMovedTimeMillis()).isEqualTo(10))
-                .isInstanceOf(AssertionError.class);
     }
 
     private void addRecords(long timeMillis, ToIntFunction<Long> selectPartition) {

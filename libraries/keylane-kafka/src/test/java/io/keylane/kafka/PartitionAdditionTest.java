@@ -2,7 +2,6 @@ package io.keylane.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.KeyMovement;
@@ -11,7 +10,6 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.RetryLoop;
-import io.keylane.testsupport.KnownIssue;
 import java.io.DataOutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -241,19 +239,6 @@ class PartitionAdditionTest extends BrokerFixture {
             long offset = boundary.offsets().get(partition);
             assertThat(staleOffsets.get(partition)).isBetween(offset + 1, 2 * offset);
         }
-    }
-
-    @KnownIssue(
-            "With a custom partitioner, a record shows its partition count only once its key is in an added partition.")
-    @Test
-    void failsToFindFormerCountOfCustomPartitionerBeforeProducerSwitches() throws Exception {
-        addPartitions(4);
-        produceRound(2, "key", 0, "after");
-
-        List<Long> staleOffsets = discoverBoundaries(4).get(0).staleOffsets();
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(staleOffsets).isNotEmpty());
     }
 
     @Test

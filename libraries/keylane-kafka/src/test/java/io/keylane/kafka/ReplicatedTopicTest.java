@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -81,6 +82,7 @@ class ReplicatedTopicTest {
                     admin -> admin.alterPartitionReassignments(reassignment).all());
             topic.waitUntil(info -> hasLeader(info, 1));
             assertThat(topic.transferValue("c")).containsExactly("a", "b", "c");
+            assertThat(topic.reader.replicaIds).hasSizeGreaterThanOrEqualTo(3);
         }
     }
 
@@ -137,6 +139,27 @@ class ReplicatedTopicTest {
             }
         } finally {
             third.getProxy().setReachable(true);
+        }
+    }
+
+    @Test
+    void confirmsNoAppendsWhileFormerLeaderRemainsEligible() throws Exception {
+        String name = "eligible";
+        try (var topic = new OpenTopic(name, List.of(3, 2), Map.of())) {
+            first.changeConfig(new ConfigResource(ConfigResource.Type.TOPIC, name), "min.insync.replicas", "2");
+            LongSupplier request;
+            third.stopServer();
+            try {
+                topic.waitUntil(info -> hasLeader(info, 2));
+                request = topic.reader.requestEndOffsetAfterAppends(0);
+                for (int queryCount = 0; queryCount < 5; queryCount++) {
+                    TestReader.awaitAnswer(topic.reader.requestEndOffset(0));
+                }
+                assertThat(request.getAsLong()).isEqualTo(Long.MAX_VALUE);
+            } finally {
+                third.startServer();
+            }
+            assertThat(TestReader.awaitAnswer(request)).isZero();
         }
     }
 

@@ -7,8 +7,10 @@ import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -27,6 +29,7 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     private final String identity;
     long nextOffset;
     long maxRemovalMillis = Long.MIN_VALUE;
+    final Set<Long> replicaIds = new HashSet<>();
     boolean isBounded;
     final List<Integer> endedPartitions = new ArrayList<>();
 
@@ -148,6 +151,11 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     public void advanceOffset(int partition, long offset) {
         nextOffset = offset;
         nextOffsets.put(partition, offset);
+    }
+
+    @Override
+    public void reportReplica(int partition, long replicaId) {
+        replicaIds.add(replicaId);
     }
 
     @Override

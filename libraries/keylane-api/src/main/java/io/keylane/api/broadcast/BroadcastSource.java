@@ -49,7 +49,8 @@ public interface BroadcastSource<T, K, V> {
 
     /**
      * Checks the log's settings, and returns how long it keeps a record after a later one of the same key was appended. May block. The
-     * readers of a log that has removed records must call {@link io.keylane.api.connector.SourceOutput#reportRemovedRecords}.
+     * readers of a log that has removed records must call {@link io.keylane.api.connector.SourceOutput#reportRemovedRecords}, and
+     * {@code reportReplica} if it has several copies.
      *
      * @throws io.keylane.api.connector.ConnectorException if two readers of the log could get different values
      */

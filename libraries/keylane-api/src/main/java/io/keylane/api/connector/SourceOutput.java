@@ -16,6 +16,12 @@ public interface SourceOutput<T> {
      */
     default void reportRemovedRecords(int partition, long maxTimeMillis) {}
 
+    /**
+     * Names the copy of the log that the following records and removals come from, because each copy is compacted by itself. Only the
+     * reader of a broadcast state needs to.
+     */
+    default void reportReplica(int partition, long replicaId) {}
+
     /** Moves the partition's next offset over a record that the job does not receive, and counts that record. */
     default void skipRecord(int partition, long offset) {
         advanceOffset(partition, offset + 1);

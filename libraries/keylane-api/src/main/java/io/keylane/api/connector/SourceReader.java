@@ -27,7 +27,7 @@ public interface SourceReader<T> extends AutoCloseable {
                 : Long.MAX_VALUE;
     }
 
-    /** Like {@link #requestEndOffset}, and also covers each record that has its append time, but whose write has not finished. */
+    /** Like {@link #requestEndOffset}, and also covers each record that has its append time, but may yet become part of the log. */
     default LongSupplier requestEndOffsetAfterAppends(int partition) {
         return requestEndOffset(partition);
     }

@@ -12,7 +12,7 @@ public final class EndOffsetRequest {
     volatile long endOffset = Long.MAX_VALUE;
     volatile int partitionCount = Integer.MAX_VALUE;
 
-    /** @param awaitsAppends see {@link AppendBarrier} */
+    /** @param awaitsAppends see {@link AppendBarrier} and {@link TruncationCheck} */
     public EndOffsetRequest(FetchTarget target, int partition, boolean awaitsAppends) {
         this.awaitsAppends = awaitsAppends;
         this.target = target;

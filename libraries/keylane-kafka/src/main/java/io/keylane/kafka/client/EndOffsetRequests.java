@@ -19,6 +19,7 @@ final class EndOffsetRequests {
     private final String topic;
     private final GrowthMonitor growthMonitor;
     private final MinInSyncLookup minInSync;
+    private final TruncationCheck truncationCheck;
     private final List<EndOffsetRequest> waitingRequests = new ArrayList<>();
     private final List<EndOffsetRequest> queriedRequests = new ArrayList<>();
     private @Nullable AppendBarrier barrier;
@@ -30,6 +31,7 @@ final class EndOffsetRequests {
         this.client = client;
         this.topic = topic;
         this.growthMonitor = growthMonitor;
+        truncationCheck = new TruncationCheck(new MinInSyncLookup(client, topic)::pollSetting);
     }
 
     void addRequest(EndOffsetRequest request) {
@@ -47,7 +49,7 @@ final class EndOffsetRequests {
         OffsetQuery running = query;
         if (running != null && running.pollCompletion()) {
             query = null;
-            completeRequests(running.getOffsets(), nowMillis);
+            completeRequests(running, nowMillis);
         }
         if (barrier != null || query != null || waitingRequests.isEmpty()) {
             return Long.MAX_VALUE;
@@ -90,10 +92,18 @@ final class EndOffsetRequests {
         }
     }
 
-    private void completeRequests(Map<TopicPartition, Long> endOffsets, long nowMillis) {
+    private void completeRequests(OffsetQuery finished, long nowMillis) {
+        Map<TopicPartition, Long> endOffsets = finished.getOffsets();
         for (EndOffsetRequest request : queriedRequests) {
-            Long endOffset = endOffsets.get(getPartition(request));
-            if (endOffset == null) {
+            TopicPartition partition = getPartition(request);
+            Long endOffset = endOffsets.get(partition);
+            if (endOffset == null
+                    || (request.awaitsAppends
+                            && !truncationCheck.checkPartition(
+                                    request.partition,
+                                    finished.getReplicas(partition),
+                                    finished.getReplicaOffsets(partition),
+                                    nowMillis))) {
                 waitingRequests.add(request);
             } else {
                 request.endOffset = endOffset;

@@ -174,7 +174,9 @@ final class FetchPosition {
         if (isProbe) {
             return null;
         }
-        return advanceOffset(new FetchedRecords(partition, offset, data), nowMillis);
+        var records = new FetchedRecords(partition, offset, data);
+        records.setReplica(requestLeaderEpoch, follower == null ? -1 : follower.id());
+        return advanceOffset(records, nowMillis);
     }
 
     private @Nullable FetchedRecords readSpool(RecordSpool spool, long nowMillis) {

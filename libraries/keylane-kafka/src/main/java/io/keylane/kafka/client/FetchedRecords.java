@@ -27,6 +27,7 @@ public final class FetchedRecords {
     private volatile boolean isReleased;
     private boolean isCopied;
     private long nextOffset;
+    private long replicaId;
     private long maxRemovalMillis = Long.MIN_VALUE;
     private int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
 
@@ -97,6 +98,16 @@ public final class FetchedRecords {
     /** Returns the latest time of a batch that lacks records or follows missing offsets, or {@link Long#MIN_VALUE}. */
     public long getMaxRemovalMillis() {
         return maxRemovalMillis;
+    }
+
+    /** Returns a value that is equal for two responses only if they are from one copy of the log. */
+    public long getReplicaId() {
+        return replicaId;
+    }
+
+    /** {@code followerId} is -1 for the leader. The epoch distinguishes a broker that has meanwhile copied the log anew. */
+    void setReplica(int leaderEpoch, int followerId) {
+        replicaId = (long) leaderEpoch << Integer.SIZE | Integer.toUnsignedLong(followerId);
     }
 
     public boolean isReleased() {

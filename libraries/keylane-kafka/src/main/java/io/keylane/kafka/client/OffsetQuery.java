@@ -55,7 +55,7 @@ public final class OffsetQuery {
     private final List<Call> calls = new ArrayList<>();
     private final Map<TopicPartition, Long> offsets = new HashMap<>();
     private final Map<TopicPartition, Errors> leaderErrors = new HashMap<>();
-    private final Map<TopicPartition, Set<Integer>> answeringReplicas = new HashMap<>();
+    private final Map<TopicPartition, Map<Integer, Long>> offsetsByReplica = new HashMap<>();
 
     /** Null unless confirmation was requested. */
     private @Nullable ToIntFunction<String> getMinInSyncReplicas;
@@ -177,8 +177,17 @@ public final class OffsetQuery {
         return offsets;
     }
 
+    ClusterView.Partition getReplicas(TopicPartition partition) {
+        return Objects.requireNonNull(partitions.get(partition));
+    }
+
     int getLeaderEpoch(TopicPartition partition) {
-        return Objects.requireNonNull(partitions.get(partition)).leaderEpoch();
+        return getReplicas(partition).leaderEpoch();
+    }
+
+    /** Returns the answers by broker id. Those of followers are their log end offsets. */
+    Map<Integer, Long> getReplicaOffsets(TopicPartition partition) {
+        return offsetsByReplica.getOrDefault(partition, Map.of());
     }
 
     private boolean isUsable(TopicPartition partition) {
@@ -186,8 +195,8 @@ public final class OffsetQuery {
             return true;
         }
         int minCount = getMinInSyncReplicas.applyAsInt(partition.topic());
-        ClusterView.Partition replicas = Objects.requireNonNull(partitions.get(partition));
-        Set<Integer> answering = answeringReplicas.getOrDefault(partition, Set.of());
+        ClusterView.Partition replicas = getReplicas(partition);
+        Set<Integer> answering = getReplicaOffsets(partition).keySet();
         return isEpochConfirmed(replicas, answering, minCount, currentBrokerIds)
                 || isEpochConfirmed(
                         replicas,
@@ -270,9 +279,9 @@ public final class OffsetQuery {
             }
             client.requestMetadata();
         } else {
-            answeringReplicas
-                    .computeIfAbsent(partition, unused -> new HashSet<>())
-                    .add(call.brokerId);
+            offsetsByReplica
+                    .computeIfAbsent(partition, unused -> new HashMap<>())
+                    .put(call.brokerId, result.offset());
             if (call.isToLeader) {
                 offsets.put(partition, result.offset());
             }

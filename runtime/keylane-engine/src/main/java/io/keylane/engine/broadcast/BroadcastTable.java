@@ -44,6 +44,9 @@ final class BroadcastTable implements VersionedTable {
     private volatile long completeTimeMillis = Long.MIN_VALUE;
     private volatile long historyStartMillis = Long.MIN_VALUE;
 
+    /** Up to this time, a key's first version in a partition may have replaced others. */
+    private volatile long maxReplacementMillis = Long.MIN_VALUE;
+
     /** See {@link BroadcastSource#discoverHistoryMillis}. */
     private final long historyMillis;
 
@@ -65,7 +68,7 @@ final class BroadcastTable implements VersionedTable {
     @Override
     public @Nullable Object readValue(Object key, long timeMillis) {
         KeyVersions versions = versionsByKey.get(key);
-        Object value = versions == null ? Marker.ABSENT : versions.findValue(timeMillis);
+        Object value = versions == null ? Marker.ABSENT : findValue(versions, timeMillis);
         finishRead(timeMillis);
         return resolveMarker(value);
     }
@@ -75,6 +78,17 @@ final class BroadcastTable implements VersionedTable {
         Snapshot snapshot = findOrCreateSnapshot(timeMillis);
         finishRead(timeMillis);
         return snapshot.entries();
+    }
+
+    private Object findValue(KeyVersions versions, long timeMillis) {
+        long limitMillis = maxReplacementMillis;
+        if (timeMillis < limitMillis && versions.hasFirstVersionBetween(timeMillis, limitMillis)) {
+            throw new BroadcastReadException(
+                    ("Cannot read broadcast state '%s' at timeMillis=%d, because compaction with a shorter lag may have removed a"
+                                    + " key's version of that time")
+                            .formatted(name, timeMillis));
+        }
+        return versions.findValue(timeMillis);
     }
 
     private Snapshot findOrCreateSnapshot(long timeMillis) {
@@ -101,7 +115,7 @@ final class BroadcastTable implements VersionedTable {
         long endMillis = Long.MAX_VALUE;
         for (Map.Entry<Object, KeyVersions> entry : versionsByKey.entrySet()) {
             KeyVersions versions = entry.getValue();
-            Object value = resolveMarker(versions.findValue(timeMillis));
+            Object value = resolveMarker(findValue(versions, timeMillis));
             if (value != null) {
                 entries.put(entry.getKey(), value);
             }
@@ -141,8 +155,9 @@ final class BroadcastTable implements VersionedTable {
      * Adds a version, and returns whether an earlier read may have missed it. With {@code followsOffsets}, it does not precede the key's
      * earlier version in {@code partition}, although the clock that assigned the times has stepped back.
      */
-    boolean addVersion(Object key, int variant, Object value, Position position, boolean followsOffsets) {
+    boolean addVersion(Object key, int keyVariant, Object value, Position position, boolean followsOffsets) {
         KeyVersions first = versionsByKey.get(key);
+        int variant = selectVariant(first, keyVariant);
         KeyVersions former = KeyVersions.findVariant(first, variant);
         long timeMillis = followsOffsets && former != null && former.partition() == position.partition()
                 ? Math.max(position.timeMillis(), former.timeMillis())
@@ -158,14 +173,21 @@ final class BroadcastTable implements VersionedTable {
         return readMillis != Long.MIN_VALUE && timeMillis <= readMillis;
     }
 
+    /** Without compaction, all versions of a key have the variant of its first. */
+    private int selectVariant(@Nullable KeyVersions first, int keyVariant) {
+        return first == null || isCompacted() ? keyVariant : first.variant();
+    }
+
     boolean hasVersion(Object key, int variant, int partition) {
         KeyVersions versions = KeyVersions.findVariant(versionsByKey.get(key), variant);
         return versions != null && versions.hasVersionIn(partition);
     }
 
-    /** Returns whether another variant of {@code key} than {@code variant} ends with a value. */
-    boolean hasOtherValue(Object key, int variant) {
-        for (KeyVersions versions = versionsByKey.get(key); versions != null; versions = versions.next()) {
+    /** Returns whether another variant of {@code key} than {@code keyVariant} ends with a value. */
+    boolean hasOtherValue(Object key, int keyVariant) {
+        KeyVersions first = versionsByKey.get(key);
+        int variant = selectVariant(first, keyVariant);
+        for (KeyVersions versions = first; versions != null; versions = versions.next()) {
             if (versions.variant() != variant && versions.value() != Marker.ABSENT) {
                 return true;
             }
@@ -175,7 +197,8 @@ final class BroadcastTable implements VersionedTable {
 
     /** Makes a version unknown, unless the log has a valid one at its position. */
     void addUnknownVersion(Object key, int variant, Position position) {
-        KeyVersions versions = KeyVersions.findVariant(versionsByKey.get(key), variant);
+        KeyVersions first = versionsByKey.get(key);
+        KeyVersions versions = KeyVersions.findVariant(first, selectVariant(first, variant));
         Map.Entry<Position, Object> version = versions == null ? null : versions.findVersion(position.timeMillis());
         if (version == null || !version.getKey().equals(position)) {
             addVersion(key, variant, Marker.UNKNOWN, position, false);
@@ -200,13 +223,17 @@ final class BroadcastTable implements VersionedTable {
         return historyMillis;
     }
 
-    boolean isCompacted() {
+    private boolean isCompacted() {
         return historyMillis != BroadcastSource.UNLIMITED_HISTORY;
     }
 
     /** Returns the latest time of a record whose predecessors the log may have removed at {@code nowMillis}. */
     long computeCompactionLimit(long nowMillis) {
         return isCompacted() ? nowMillis - historyMillis : Long.MIN_VALUE;
+    }
+
+    void setMaxReplacementTime(long timeMillis) {
+        maxReplacementMillis = timeMillis;
     }
 
     void raiseHistoryStart(long startMillis) {

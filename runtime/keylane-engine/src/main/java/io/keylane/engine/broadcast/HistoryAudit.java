@@ -20,8 +20,11 @@ final class HistoryAudit<T> {
         /** The time up to which records were removed. */
         long removalMillis = Long.MIN_VALUE;
 
-        /** The latest time of a key's first record. */
+        /** The latest time of a key's first record that compaction may have reached. */
         long firstVersionMillis = Long.MIN_VALUE;
+
+        /** The time of a record whose predecessor remains, so that compaction has reached neither it nor a later one. */
+        long uncompactedMillis = Long.MIN_VALUE;
 
         long lastAppendMillis = Long.MIN_VALUE;
 
@@ -50,15 +53,23 @@ final class HistoryAudit<T> {
     }
 
     /** Precedes the record's addition to the table. Returns the time that orders it. */
-    long addRecord(int partition, T record, BroadcastUpdate<?, ?> update, int variant) {
+    long addRecord(int partition, T record, BroadcastUpdate<?, ?> update) {
         Partition state = getPartition(partition);
         long timeMillis = update.isUntimed() ? addUntimedRecord(state, update) : addTimedRecord(state, update);
         placement.addRecord(record, timeMillis);
         Object key = update.key();
-        if (key != null && state.removalMillis != Long.MIN_VALUE && !table.hasVersion(key, variant, partition)) {
-            state.firstVersionMillis = Math.max(state.firstVersionMillis, timeMillis);
-            if (update.failure() != null) {
-                invalidRecords.add(new InvalidRecord(key, variant, partition, timeMillis));
+        if (key == null || state.removalMillis == Long.MIN_VALUE) {
+            return timeMillis;
+        }
+        int variant = update.keyVariant();
+        if (update.failure() != null && !table.hasVersion(key, variant, partition)) {
+            invalidRecords.add(new InvalidRecord(key, variant, partition, timeMillis));
+        }
+        if (state.uncompactedMillis < state.removalMillis) {
+            if (table.hasVersion(key, variant, partition)) {
+                state.uncompactedMillis = timeMillis;
+            } else {
+                state.firstVersionMillis = Math.max(state.firstVersionMillis, timeMillis);
             }
         }
         return timeMillis;
@@ -95,14 +106,15 @@ final class HistoryAudit<T> {
         }
         // The delay covers the skew of the clocks.
         long limitMillis = table.computeCompactionLimit(nowMillis) + delayMillis;
-        // After a removal that the present settings do not permit, any key's first record may have replaced others.
         long replacementMillis = Math.max(limitMillis, removalMillis);
+        table.raiseHistoryStart(replacementMillis + delayMillis);
+        // After a removal that the present settings do not permit, a key's first record may have replaced others.
         if (removalMillis > limitMillis) {
             for (Partition state : partitions.values()) {
                 replacementMillis = Math.max(replacementMillis, state.firstVersionMillis);
             }
+            table.setMaxReplacementTime(replacementMillis + delayMillis);
         }
-        table.raiseHistoryStart(replacementMillis + delayMillis);
         for (InvalidRecord invalid : invalidRecords) {
             if (invalid.timeMillis <= replacementMillis) {
                 table.addUnknownVersion(

@@ -3,6 +3,7 @@ package io.keylane.engine.broadcast;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,21 @@ record KeyVersions(
                 || (older != null
                         && older.descendingKeySet().stream()
                                 .anyMatch(position -> position.partition == searchedPartition));
+    }
+
+    /** Returns whether any variant may have its first version in a partition after {@code startMillis}, and by {@code endMillis}. */
+    boolean hasFirstVersionBetween(long startMillis, long endMillis) {
+        Map.Entry<Position, Object> former = findVersion(startMillis);
+        Stream<Position> olderPositions = older == null
+                ? Stream.empty()
+                : older
+                        .navigableKeySet()
+                        .subSet(Position.createLast(startMillis), Position.createLast(endMillis))
+                        .stream();
+        return Stream.concat(olderPositions, Stream.of(new Position(timeMillis, partition)))
+                        .filter(position -> position.timeMillis > startMillis && position.timeMillis <= endMillis)
+                        .anyMatch(position -> former == null || position.partition != former.getKey().partition)
+                || (next != null && next.hasFirstVersionBetween(startMillis, endMillis));
     }
 
     /** Returns the version of this variant that applies at {@code readTimeMillis}, or null. */

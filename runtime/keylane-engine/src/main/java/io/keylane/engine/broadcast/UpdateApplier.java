@@ -30,6 +30,12 @@ final class UpdateApplier<T> implements SourceOutput<T> {
         int generation;
         long watermark = Long.MIN_VALUE;
 
+        /** The replica of the last records, or null before the first. */
+        @Nullable
+        Long replicaId;
+
+        boolean hasChangedReplica;
+
         Partition(String identity) {
             this.identity = identity;
         }
@@ -155,10 +161,9 @@ final class UpdateApplier<T> implements SourceOutput<T> {
     }
 
     private void applyUpdate(int partition, long offset, T record, BroadcastUpdate<?, ?> update) {
-        int variant = table.isCompacted() ? update.keyVariant() : 0;
+        int variant = update.keyVariant();
         long activationMillis =
-                (audit == null ? update.timeMillis() : audit.addRecord(partition, record, update, variant))
-                        + delayMillis;
+                (audit == null ? update.timeMillis() : audit.addRecord(partition, record, update)) + delayMillis;
         RuntimeException failure = update.failure();
         if (failure != null) {
             reportInvalidRecord(partition, offset, RedactedException.describeException(failure));
@@ -197,12 +202,23 @@ final class UpdateApplier<T> implements SourceOutput<T> {
     }
 
     @Override
+    public void reportReplica(int partition, long replicaId) {
+        Partition state = getPartition(partition);
+        state.hasChangedReplica |= state.replicaId != null && state.replicaId != replicaId;
+        state.replicaId = replicaId;
+    }
+
+    @Override
     public void reportRemovedRecords(int partition, long maxTimeMillis) {
         long nowMillis = wallClockMillis.getAsLong();
         if (audit == null) {
             reloadCause = "partition=%d has removed unread records, which may include tombstones".formatted(partition);
         } else if (nowMillis - startMillis > tombstoneMillis) {
             reloadCause = "the load has outlasted the log's retention of tombstones, %d ms".formatted(tombstoneMillis);
+        } else if (getPartition(partition).hasChangedReplica) {
+            reloadCause =
+                    "partition=%d has continued on a replica that may have removed the tombstones of loaded values"
+                            .formatted(partition);
         } else {
             audit.addRemoval(partition, Math.min(maxTimeMillis, nowMillis + delayMillis));
         }

@@ -1,10 +1,8 @@
 package io.keylane.simulation.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.CheckpointMode;
-import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,19 +169,16 @@ class BroadcastScenarioTest {
     }
 
     @Test
-    @KnownIssue("A gap before an old record equals one that the present compaction lag permits.")
-    void refusesRemovedVersionBeforeOldRecord() {
+    void readsBeforeNewKeyOfCorrectlyCompactedLog() {
+        rules.appendRule("limit", null);
         rules.appendRule("other", null);
         cluster.simulation.runFor(HISTORY.plusSeconds(2));
+        rules.removeEntries(0, 0, 1);
         long oldMillis = rules.getClockMillis();
         rules.appendRule("limit", "new");
-        rules.removeEntries(0, 0);
         restartWorkers();
 
-        String decision = decideAt(oldMillis);
-
-        assertThatThrownBy(() -> assertThat(decision).isIn("old{limit=old}", RuleJob.REFUSED))
-                .isInstanceOf(AssertionError.class);
+        assertThat(decideAt(oldMillis)).isEqualTo("null{}");
     }
 
     @Test
@@ -214,16 +209,23 @@ class BroadcastScenarioTest {
     @Test
     void repeatsLoadThatOutlastsTombstones() {
         rules.tombstoneMillis = 5000;
-        cluster.killWorker(1);
-        RuleLog.Connection connection = cluster.startWorker(0, 2).connection();
-        rules.unreplicatedCount = 1;
-        cluster.simulation.runFor(Duration.ofSeconds(1));
-        connection.stallEndMillis = rules.getClockMillis() + 15_000;
-        rules.appendRule("limit", null);
-        rules.appendRule("other", null);
-        rules.removeEntries(0, 0, 1);
-        rules.unreplicatedCount = 0;
-        cluster.simulation.runFor(Duration.ofSeconds(20));
+        runDuringLoad(() -> {
+            rules.appendRule("limit", null);
+            rules.appendRule("other", null);
+            rules.removeEntries(0, 0, 1);
+        });
+
+        assertThat(decideNow()).isEqualTo("null{}");
+    }
+
+    @Test
+    void repeatsLoadThatContinuesOnReplicaWithoutTombstone() {
+        runDuringLoad(() -> {
+            rules.appendRule("limit", null);
+            rules.appendRule("other", null);
+            rules.removeEntries(0, 0, 1);
+            rules.replicaId++;
+        });
 
         assertThat(decideNow()).isEqualTo("null{}");
     }
@@ -248,6 +250,18 @@ class BroadcastScenarioTest {
         cluster.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(refusals).hasSize(2).allMatch(reason -> reason.contains("worker.confirmed-removals=rules"));
+    }
+
+    /** The only worker reads the present records, and the changes of {@code changeLog} 15 s later. */
+    private void runDuringLoad(Runnable changeLog) {
+        cluster.killWorker(1);
+        RuleLog.Connection connection = cluster.startWorker(0, 2).connection();
+        rules.unreplicatedCount = 1;
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        connection.stallEndMillis = rules.getClockMillis() + 15_000;
+        changeLog.run();
+        rules.unreplicatedCount = 0;
+        cluster.simulation.runFor(Duration.ofSeconds(20));
     }
 
     private void appendEntry(int partition, String key, String value, int keyVariant) {

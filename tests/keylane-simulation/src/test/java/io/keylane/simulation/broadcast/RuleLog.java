@@ -33,6 +33,7 @@ final class RuleLog {
     long skewMillis;
 
     String identity = "rules";
+    long replicaId;
     long tombstoneMillis = BroadcastSource.UNLIMITED_HISTORY;
 
     /** Counts records that only the leader has. */
@@ -187,6 +188,7 @@ final class RuleLog {
                         int offset = offsets[partition]++;
                         Entry entry = partitions.get(partition).get(offset);
                         if (entry != null) {
+                            output.reportReplica(partition, replicaId);
                             if (offset > readOffsets[partition]) {
                                 output.reportRemovedRecords(partition, entry.appendMillis());
                             }
