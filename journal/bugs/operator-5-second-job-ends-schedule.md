@@ -6,6 +6,6 @@
 
 **Fix.** The schedule selects its job once: that of the configuration if the cluster has it, or else the only one.
 
-**Test.** `UpgradeIT.runsEachJobWithOnlyItsOwnVersionAndArguments`.
+**Test.** `UpgradeIT.runsEachJobWithOnlyItsOwnVersionAndArguments`. With the fix reverted, its schedule fails because the cluster has two jobs.
 
 **Cost.** None.

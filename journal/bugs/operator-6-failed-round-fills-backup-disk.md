@@ -13,7 +13,8 @@ An unchanged `wrapped-key` is not written again, since that needs a free block.
 **In object storage,** no lock tells an interrupted command from a running one, and overlapping rounds that deleted each other would never complete. So the references name their checkpoint, and an attempt has ended once the storage nodes lack that pin.
 A command takes over the runs that its own pin has, and deletes the ended attempts, its own earlier ones too; see [the design](../object-store-collection.md#the-manifests-upload-as-a-fence).
 If the bucket refuses that write and they have outdated runs, it deletes them whole, and tries again.
-`BucketRaceTest.deletesOnlyOutdatedRunOfEarlierAttemptBeforeManifest`, `completesSavepointAfterOutdatedRunHasExhaustedQuota` and `keepsAttemptWhoseCheckpointIsStillPinned` test it.
+`BucketRaceTest.deletesOnlyOutdatedRunOfEarlierAttemptBeforeManifest`, `completesSavepointAfterOutdatedRunHasExhaustedQuota` and `keepsAttemptWhoseCheckpointIsStillPinned` test it, with simulated pins.
+On a local cluster, a savepoint that failed before and after an erasure lost the purged shard's run and kept the other, a held command survived an overlapping one, and three deletions emptied a bucket that refused all writes.
 
 **Cost.** A repeated command lists each replica's runs once more, and deletes the copied runs that only an unreachable replica has.
 An increment or a repeated command now pins again before it copies anything if no replica of one shard answers.

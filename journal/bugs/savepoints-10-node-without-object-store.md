@@ -8,4 +8,6 @@
 
 **Test.** `RestoreSchedulerTest.failsOnlyWhenNoReplicaCanReadObjectStorage`, `ObjectStorageIT.savesAndRestoresWhileOneNodeIsDeniedAccess`.
 
+**Wrong test.** The second first gave the node a wrong `AWS_SECRET_ACCESS_KEY`, which its `s3.credentials-file` overrides, so it passed without the fix. It now replaces that file, and fails when either half of the fix is reverted.
+
 **Cost.** A failure on all nodes is reported after three attempts instead of one.

@@ -6,6 +6,6 @@
 
 **Fix.** Both names now run `CreateSavepointCommand`.
 
-**Test.** `ObjectStorageIT` saves with `keylane backup`.
+**Test.** `ObjectStorageIT` saves with `keylane backup`. With the alias restored, it fails with "Unknown options".
 
 **Cost.** The undocumented `keylane backup create` and its siblings are gone.

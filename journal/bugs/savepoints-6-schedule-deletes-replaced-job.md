@@ -6,6 +6,6 @@
 
 **Fix.** `SavepointWriter` saves only one job instance: that of its series, or of its first pin for `savepoint create`. A savepoint that 0.4.0 has misnamed is no base, does not count, and is not deleted.
 
-**Test.** `ObjectStorageIT.savesNoSuccessorInSeriesOfReplacedJob`, `SavepointSeriesTest.neitherCountsNorDeletesOtherInstanceUnderNameOfSeries`.
+**Test.** `ObjectStorageIT.savesNoSuccessorInSeriesOfReplacedJob`, `SavepointSeriesTest.neitherCountsNorDeletesOtherInstanceUnderNameOfSeries`. With the fix reverted, the first fails because the successor is saved.
 
 **Cost.** Such a round fails, and leaves an interrupted savepoint for `savepoint delete`.
