@@ -23,4 +23,5 @@ Records of other keys keep running meanwhile, but their output waits. A function
 **Failed attempt.** Each successor of a timer that had waited joined the open epoch instead of its predecessor's. Checkpoints then kept completing, but 12 of 40 seeds of `TaskPropertyTest` broke P4:
 a checkpoint held a timer below its watermark, or a later timer or record ran before it.
 
-`BackpressureScenarioTest.failsToCompleteCheckpointsDuringChainOfLateTimers` is the expected failure.
+`BackpressureScenarioTest.failsToCompleteCheckpointsDuringChainOfLateTimers` is the expected failure, and also checks that nothing is rolled back.
+A second model checked the argument, and found no gap: even a rollback that excludes the next record holds that record's partition until the chain ends. The limit is now an assumption in `guarantees.md`.

@@ -325,6 +325,7 @@ class BackpressureScenarioTest {
         cluster.input.appendRecord(0, new Event("slow", 0, "timer:repeat"));
         Duration gap = measureLongestCheckpointGap(() -> callCount >= 100);
 
+        assertThat(getAttempt()).isEqualTo(1);
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(gap).isLessThan(Duration.ofSeconds(3)));
     }
@@ -389,6 +390,20 @@ class BackpressureScenarioTest {
 
         assertThat(measureLongestCheckpointGap(() -> callCount >= 400)).isLessThan(Duration.ofSeconds(4));
         assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @KnownIssue("known-43: an epoch has up to some dozen records, however slow the chained operator is.")
+    @Test
+    void failsToCompleteCheckpointsInTimeBehindChainedCallsOfHalfSecond() {
+        callTime = Duration.ofMillis(500);
+        cluster.chainedFunction = new ScriptedFunction();
+        appendRecords(5000, "key-", "emit:call");
+        startWorkers(2);
+        cluster.runUntil(() -> callCount >= 40);
+        Duration gap = measureLongestCheckpointGap(() -> callCount >= 110);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(gap).isLessThan(Duration.ofSeconds(5)));
     }
 
     @Test
