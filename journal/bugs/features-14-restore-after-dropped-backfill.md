@@ -9,4 +9,8 @@
 **Tests.** `SourceAlignmentTest.takesNoAddedPartitionForRenamedSource` and `refusesRenamedSourceUnlessRemovalIsConfirmed`. The former replaces a case that required the wrong refusal.
 If such a source was not removed, `SourceRemovals.findConflict` still refuses the import.
 
+**Second reader** (a model that did not write the change). The deleted case, `a0x b1x`, required the refusal that is this bug when `b` is a dropped backfill, so it had to go.
+But the new cases were not as strict: for any other `b` the refusal had moved to `findConflict`, which no test called with that input. `leavesMissingSourceForCheckOfRemovals` now does, and the three are as strict.
+That `StateImporter` calls it right after the alignment was read, not tested.
+
 **Cost.** None.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.SourceRemovals;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import java.util.Arrays;
@@ -35,6 +36,15 @@ class SourceAlignmentTest {
     @Test
     void takesNoAddedPartitionForRenamedSource() {
         assertThat(alignPositions("a0x b0x")).isEqualTo(parsePositions("a0x b0x", 7));
+    }
+
+    /** Source {@code b} has the input of a partition that {@code a} lacks, and is neither a backfill nor removed. */
+    @Test
+    void leavesMissingSourceForCheckOfRemovals() {
+        List<SourcePosition> aligned = alignPositions("a0x b1x");
+
+        assertThat(SourceRemovals.findConflict(aligned, StateCatalog.EMPTY, List.of("a"), List.of()))
+                .endsWith("worker.confirmed-removals=b");
     }
 
     @Test
