@@ -20,5 +20,7 @@ The timer writes it again, now expired. A removed operator's timers wait, so its
 
 **Tests.** `RemovedOperatorTest`: `keepsOrderedRecordsOfOperatorThatIsDeclaredAgain`, `keepsRecordOfJoinThatIsDeclaredAgain` and `keepsPartialMatchOfOperatorThatIsDeclaredAgain`.
 
+On real processes, a join and a pattern that were removed for 73 minutes of event time each gave 50 of 50 results. On 0.4.0, the join gave none.
+
 **Cost.** One more read, one delete and up to one write per ordered record. Not measured. The records of a removed ordering, join or pattern stay in storage, like those of a window.
-A join has two more timers, reads and writes per record, and a pattern one.
+A join has two more timers, reads and writes per record, and a pattern one. A join of 1,000,000 records with a hot key took 77 s, and 61 s on 0.4.0, with equal output: one run each, on a shared machine.

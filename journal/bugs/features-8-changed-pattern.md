@@ -22,3 +22,4 @@ Rejected without building them:
 
 **Cost.** Each record tests its key's stored records again. A key has about 5 to 15 more bytes, and one per stored record.
 A pattern with an exclusion exchanges and orders all records, and counts the late ones among them. It stores those that pass an exclusion, and scans them once per key and restart.
+On 1,000,000 records, of which 17% fit a predicate, such a pattern took 40 s, and 12 s on 0.4.0, with equal output: one run each, on a shared machine. That includes the cost of core-2.

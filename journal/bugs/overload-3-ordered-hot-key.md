@@ -10,4 +10,6 @@ The job's own timers still do not run ahead: their bodies request their reads as
 
 **Test.** `BackpressureScenarioTest.prefetchesReadsOfHotKeyBehindOrdering`.
 
+The script's 600,000 records now take 29 s, and were unfinished after 120 s. Its control without a hot key took 44 s, on a shared machine.
+
 **Cost.** The function runs twice for such a key's records, as it does for dependent reads without an ordering.
