@@ -108,7 +108,7 @@ public final class ValueType {
     }
 
     /** Returns the type of a field without a property, or null if the binding ignores its value. */
-    public @Nullable ValueType findOtherFieldType() {
+    public synchronized @Nullable ValueType findOtherFieldType() {
         AnnotatedMember anySetter = bean == null ? null : bean.findAnySetterAccessor();
         if (anySetter != null) {
             return resolveType(
@@ -125,7 +125,7 @@ public final class ValueType {
     }
 
     /** Includes those of unwrapped objects and, as optional ones, those of declared subtypes. */
-    List<Property> listProperties() {
+    synchronized List<Property> listProperties() {
         if (bean == null) {
             return List.of();
         }

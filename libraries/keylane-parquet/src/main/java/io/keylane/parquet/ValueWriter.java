@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ValueWriter {
     private final Map<ValueType, RowType> rowTypes = new HashMap<>();
 
-    /** Equal types at different positions of the schema can have different targets. */
-    private final Map<Type, Map<ValueType, Map<Integer, RowType.Property>>> propertiesByStruct =
+    /** The hash code of a type would visit all its fields, for each value. */
+    private final IdentityHashMap<Type, Map<ValueType, Map<Integer, RowType.Property>>> propertiesByStruct =
             new IdentityHashMap<>();
 
     void writeField(Group group, int field, ValueType target, JsonGenerator generator) throws IOException {

@@ -112,7 +112,7 @@ class DeadLetterTest {
                     writeLetters(
                             isKeyed
                                     ? keyEvents(events).withDeadLetters(DEAD).process("parse", new Forwarder(parser))
-                                    : events.map(parser::apply).withDeadLetters(DEAD));
+                                    : events.map(parser).withDeadLetters(DEAD));
                 }))
                 .start();
 
