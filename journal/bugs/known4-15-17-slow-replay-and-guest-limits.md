@@ -6,7 +6,7 @@
 
 **Cause.** A process got triggers by the commit of its own lane, and its guest followed them however late it was. The guest also counted large values against a second full budget.
 
-**Fix.** The triggers follow the later of the two lanes, and both charge one budget. The guest's input and output buffers keep their own limits, which add to the host's.
+**Fix.** The triggers follow the slower of the two lanes, and both charge one budget. The guest's input and output buffers keep their own limits, which add to the host's.
 
 **Test.** `LocalRecoveryScenarioTest.limitsOpenEpochsOfLaggingGuest`. The shared budget has no test.
 

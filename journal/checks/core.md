@@ -76,6 +76,8 @@ Its `--control` also requires that five alterations are reported, which they wer
 | `random_storage.py` 1 | A restored job on loop devices; each read is compared with a model | 9 rounds: 12 power losses of one to three storage nodes, 7 partitions, 3 empty disks, 5 erasures | 1,080,000 | No wrong read, gap or differing replica |
 
 - Seed 101 had 585 flags, all of lookups. The 12 that were printed fit elastic-9 and known4-16 (a shard's epoch is no listed checkpoint, and logged records are absent); the others were not examined.
+  After the fix of elastic-9, the seed ran again with these features (10 attempts, 187,013 records, 4,376 looked-up keys). Output, windows and 4 exports were exact, and 434 lookups were flagged.
+  A copy of the checker explained all: 432 equal the model without records that only unaligned checkpoints had covered, the oldest since 10 s. Two name the steps of a replay, which are unlisted. Both are known4-16.
 - Seed 1 ran before the script avoided features-4: its second source passed the hybrid switch. 27 ordered results differed, the printed ones all at that switch, and later sums inherited that. Its backfill had no output when the run ended.
 - A first run of seed 5 differed only in the rolling sums, because the test job gave its backfill no history files. The table has the run with them.
 
