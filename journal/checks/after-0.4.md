@@ -18,7 +18,7 @@ One run each, on a busy machine. The controls, and the scripts of the other fixe
 - No independent tester has tried to break the fixes of rolling state, broadcast state, mirrors, statistics and distinct counts, nor the testers' own fixes. Each report above names the fixes that were only read.
 - The remainders of partly fixed bugs have had no attempt of their own, unless their entry describes one.
 - 17 lines of the known issues have no test. `ScriptedKnownIssueIT` is off in CI and has not run; most of its scripts were copied and reformatted, and have not run from this directory.
-- Changed tests without a second reader: a case of features-14 that required the wrong refusal, and a message in `StoredPositionTest` (offsets-1).
+- Changed tests without a second reader: a case of features-14 that required the wrong refusal.
 - No long check has run: 30 minutes of chaos, 50,000 seeds, the power-loss soak, an hour of load, and the Kafka faults. `variants` did not run on the changed readers.
 - A recorded history of elastic checkpoints raised 585 flags for lookups. The 12 that were examined fit elastic-9 and known4-16.
 

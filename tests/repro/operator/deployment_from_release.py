@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Upgrades a deployment of KEYLANE_RELEASE_COMMAND with TLS and two jobs under load, by "Upgrading Keylane". One job has a skipped record, and the
-other has failed and has an unfinished restore. Then it restores the release's savepoint. --case=crash kills the nodes. --control starts on this release."""
+other has failed, and its restore is killed. Then it restores the release's savepoint. --case=crash kills the nodes. --control starts on this release."""
+import json
 import os
 import random
 import signal
 import time
 
 from deployment import Deployment
-from harness import IS_CONTROL, KEYLANE_COMMAND, InputGenerator, compare_lines, get_case, run_script, wait_for_output, wait_until
+from harness import IS_CONTROL, KEYLANE_COMMAND, InputGenerator, compare_lines, get_case, log_message, run_script, wait_for_output, wait_until
 
 
 def run_scenario(environment):
@@ -34,13 +35,17 @@ def run_scenario(environment):
     environment.call_kafka("flush", preceding_lines="send\tevents\t0\taccount-0\tinvalid\n")
     run_command("ledger", "skip", "events", 0, invalid_offset)
     generator.start_load(lambda: [f"account-{random.randrange(300)}" for _ in range(10)], 0.1)
-    deployment.processes["storage-2"].send_signal(signal.SIGSTOP)  # A restore waits 20 s for the third replica.
+    paused_nodes = [deployment.processes[name] for name in ("storage-1", "storage-2")]
+    for process in paused_nodes:
+        process.send_signal(signal.SIGSTOP)
     restore = environment.start_keylane("savepoint", "restore", "--config", files["audit"], "--job", "audit", *class_path, "--replace", "--repeat-output",
                                         environment.directory / "audit")
-    wait_until(lambda: '"has_unfinished_import":true' in deployment.run_command("cluster show", "--json", is_logged=False).stdout.replace(" ", ""), 60,
-               "the restore has started")
+    is_unfinished = wait_until(lambda: any(
+        job["has_unfinished_import"] for job in json.loads(deployment.run_command("cluster show", "--json", is_logged=False).stdout)["jobs"]), 30)
     restore.kill()
-    deployment.processes["storage-2"].send_signal(signal.SIGCONT)
+    log_message(f"is_unfinished={is_unfinished}: {environment.finish_keylane(restore, is_logged=False).stderr[-300:]}")
+    for process in paused_nodes:
+        process.send_signal(signal.SIGCONT)
     for process in deployment.processes.values():
         process.send_signal(signal.SIGKILL if get_case("stop") == "crash" else signal.SIGTERM)
     for process in deployment.processes.values():

@@ -5,7 +5,7 @@ import signal
 import time
 
 from deployment import Deployment
-from harness import BASE_PORT, IS_CONTROL, Cluster, IncompleteRun, InputGenerator, run_script, wait_for_output
+from harness import BASE_PORT, IS_CONTROL, Cluster, IncompleteRun, InputGenerator, run_script, wait_for_output, wait_until
 
 
 def run_scenario(environment):
@@ -16,6 +16,7 @@ def run_scenario(environment):
     export_file = environment.directory / "export.jsonl"
     export_file.write_text('{"source_offsets":[{"source":"events","partition":0,"offset":0},{"source":"events","partition":1,"offset":0}]}\n'
                            '{"operator":"account","key":"account-0","state":"count","value":5}\n')
+    wait_until(lambda: deployment.run_command("cluster show", is_required=False, is_logged=False).returncode == 0, 120, "a coordinator leads")
     progress_segment = next((environment.directory / f"kafka-{BASE_PORT}").rglob("keylane-progress-0/*.log"))
     command = environment.start_keylane("state", "import", "--config", deployment.configuration_file, *class_path, export_file)
     while command.poll() is None and not IS_CONTROL and b"ledger" not in progress_segment.read_bytes():
