@@ -57,19 +57,23 @@ abstract class AccountClusterFixture {
 
     /** Returns when the input is committed. */
     void startBulkJob(LocalS3Server server, int recordCount) throws IOException {
+        startJob(server, BulkJob.NAME, recordCount);
+        Keylane.waitUntil(
+                "the input is committed", () -> Keylane.getCommittedCount(List.of("--dir", directory)) == recordCount);
+    }
+
+    void startJob(LocalS3Server server, String jobName, int jobArgument) throws IOException {
         // With these settings, no start of a node can fall back to the client's default endpoint, region or
         // credentials.
         runCommand(
                         "cluster start",
-                        List.of("--job", BulkJob.NAME, "--class-path", getTestClasses()),
+                        List.of("--job", jobName, "--class-path", getTestClasses()),
                         List.of("--base-port", Keylane.findFreePorts(), "--workers", 1),
                         server.createSettings().stream()
                                 .map(setting -> List.of("--set", setting))
                                 .toList(),
-                        List.of("--set", "job.key-groups=3", "--", recordCount))
+                        List.of("--set", "job.key-groups=3", "--", jobArgument))
                 .requireSuccess();
-        Keylane.waitUntil(
-                "the input is committed", () -> Keylane.getCommittedCount(List.of("--dir", directory)) == recordCount);
     }
 
     static Path getTestClasses() {
