@@ -237,6 +237,38 @@ class BackpressureScenarioTest {
     }
 
     @Test
+    void raisesCreditWithinFewCheckpointsIfFewTasksOfChainedJobHavePartitions() {
+        startChainWithOnePartition("");
+
+        cluster.runUntil(
+                () -> cluster.getJobRecord().getCompleted().epoch() >= 30 || cluster.countCommittedRecords() == 2000);
+
+        assertThat(cluster.countCommittedRecords()).isEqualTo(2000);
+    }
+
+    @Test
+    void throttlesOnlySourceIfManyTasksFeedSlowChainedOperator() {
+        startChainWithOnePartition("call");
+
+        assertThat(measureLongestCheckpointGap(() -> callCount >= 200)).isLessThan(Duration.ofSeconds(4));
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    /** Has 32 tasks, and 2,000 records of which each emits {@code chainedCommand}. */
+    private void startChainWithOnePartition(String chainedCommand) {
+        cluster = new CustomJobCluster(
+                new ScriptedFunction(), 1, StorageSettings.DEFAULT, CoordinatorSettings.Checkpoints.DEFAULTS, 32);
+        cluster.tasksPerWorker = 16;
+        cluster.chainedFunction = new ScriptedFunction();
+        IntStream.range(0, 2000)
+                .forEach(
+                        index -> cluster.input.appendRecord(0, new Event("key-" + index, 0, "emit:" + chainedCommand)));
+        startWorkers(2);
+        cluster.runUntil(
+                () -> cluster.getJobRecord() != null && cluster.getJobRecord().hasAttemptCompletedCheckpoint());
+    }
+
+    @Test
     void doesNotRollBackForCheapRecordsBehindSlowTimersOfTheirKey() {
         callTime = Duration.ofMillis(200);
         IntStream.range(0, 30).forEach(index -> cluster.input.appendRecord(0, new Event("busy", 0, "timer:call")));

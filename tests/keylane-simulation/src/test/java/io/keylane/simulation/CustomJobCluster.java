@@ -64,6 +64,7 @@ final class CustomJobCluster implements Job {
     final List<MeterRegistry> storageMeters = new ArrayList<>();
     final List<String> refusals = new ArrayList<>();
     boolean hasSink = true;
+    int tasksPerWorker = 2;
 
     /** A second source without event time, whose own operator runs the same function. */
     @Nullable
@@ -88,6 +89,7 @@ final class CustomJobCluster implements Job {
 
     private final StorageSettings storage;
     private final CoordinatorSettings.Checkpoints checkpoints;
+    private final int keyGroupCount;
     final FakeDestination destination = new FakeDestination();
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final SimulatedLog log = new SimulatedLog(simulation, COORDINATOR_NAMES);
@@ -102,6 +104,16 @@ final class CustomJobCluster implements Job {
             int partitionCount,
             StorageSettings storage,
             CoordinatorSettings.Checkpoints checkpoints) {
+        this(function, partitionCount, storage, checkpoints, 4);
+    }
+
+    CustomJobCluster(
+            KeyedFunction<String, Event, String> function,
+            int partitionCount,
+            StorageSettings storage,
+            CoordinatorSettings.Checkpoints checkpoints,
+            int keyGroupCount) {
+        this.keyGroupCount = keyGroupCount;
         this.checkpoints = checkpoints;
         this.function = function;
         this.input = new InputLog<>(partitionCount);
@@ -139,7 +151,7 @@ final class CustomJobCluster implements Job {
 
     void startCoordinators() {
         coordinators.clear();
-        var settings = new CoordinatorSettings(4, 1, 3, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
+        var settings = new CoordinatorSettings(keyGroupCount, 1, 3, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
         COORDINATOR_NAMES.forEach(name -> coordinators.add(log.startCoordinator(simulation.startNode(name), settings)));
     }
 
@@ -171,7 +183,7 @@ final class CustomJobCluster implements Job {
         }
     }
 
-    /** Starts a worker with two tasks, in place of a running one of that name, and returns its meters. */
+    /** Starts a worker in place of a running one of that name, and returns its meters. */
     MeterRegistry startWorker(String name, WorkerSettings settings, String... arguments) {
         SimulatedNode previous = simulation.findRunningNode(name);
         if (previous != null) {
@@ -179,7 +191,7 @@ final class CustomJobCluster implements Job {
         }
         SimulatedNode node = simulation.startNode(name);
         MeterRegistry meters = new SimpleMeterRegistry();
-        PreparedJob job = PreparedJob.prepareJob(this, List.of(arguments), 2);
+        PreparedJob job = PreparedJob.prepareJob(this, List.of(arguments), tasksPerWorker);
         node.getMainLoop().execute(new Worker(node, COORDINATORS, job, settings, meters, refusals::add)::start);
         return meters;
     }

@@ -114,6 +114,12 @@ public final class Exchange implements ReplayTarget {
                 maxInitialRecordCount,
                 commitWait::getNanos,
                 peerIndex -> flushInBatch(buffers.get(peerIndex)));
+        if (exchangeIndex > 0) {
+            assignment.partitions().stream()
+                    .filter(partition -> !partition.position().hasEnded()
+                            && locations.getWorkerIndex(partition.task()) == workerIndex)
+                    .forEach(partition -> credit.addSourceTask(locations.getLocalIndex(partition.task())));
+        }
         long firstEpoch = assignment.parent().epoch() + 1;
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
         delivery = new TaskDelivery(locations, localTasks, firstEpoch);

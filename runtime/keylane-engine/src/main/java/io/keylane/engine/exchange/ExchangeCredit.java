@@ -96,6 +96,11 @@ final class ExchangeCredit {
         adjustCredits();
     }
 
+    /** See {@link OutputCredits#addSourceTask}. */
+    void addSourceTask(int localIndex) {
+        creditsByFlow.forEach(credits -> credits.addSourceTask(localIndex));
+    }
+
     void returnInputCredit(int localIndex, int flowIndex, int senderIndex, long byteCount) {
         InputWindows window = getWindow(localIndex, flowIndex);
         window.addFinishedBytes(senderIndex, byteCount);

@@ -34,6 +34,9 @@ public final class OutputCredits {
     /** The local tasks that have sent a chunk. With fewer partitions than tasks, most never do. */
     private final BitSet senders = new BitSet();
 
+    /** See {@link #addSourceTask}. */
+    private final BitSet sourceTasks = new BitSet();
+
     private final RecentShares senderShares;
     private final IntToLongFunction getWaitNanos;
 
@@ -62,6 +65,14 @@ public final class OutputCredits {
         Arrays.fill(grants, initialGrantBytes);
         Arrays.fill(bufferGrants, BufferGrant.NONE);
         Arrays.fill(creditBytes, maxCreditBytes);
+    }
+
+    /**
+     * Marks a task with unread partitions, in an exchange between keyed operators. Its credit limits its sources, whose records
+     * all tasks pass on. So it gets an equal part among these tasks only, or most of the credit would stay unused.
+     */
+    public void addSourceTask(int localIndex) {
+        sourceTasks.set(localIndex);
     }
 
     public boolean isExhausted() {
@@ -115,9 +126,13 @@ public final class OutputCredits {
     public boolean adjustCredits() {
         long totalBytes = computeTotalCredit();
         int senderCount = senders.cardinality();
+        int sourceTaskCount = sourceTasks.cardinality();
         for (int localIndex = 0; localIndex < creditBytes.length; localIndex++) {
-            long shareBytes = Math.max(totalBytes / (senders.get(localIndex) ? senderCount : creditBytes.length), (long)
-                    (totalBytes * senderShares.computeShare(localIndex, 0)));
+            int partCount = Math.min(
+                    senders.get(localIndex) ? senderCount : creditBytes.length,
+                    sourceTasks.get(localIndex) ? sourceTaskCount : creditBytes.length);
+            long shareBytes =
+                    Math.max(totalBytes / partCount, (long) (totalBytes * senderShares.computeShare(localIndex, 0)));
             long targetBytes = totalBytes < 0 ? 0 : Math.max(1, Math.min(maxCreditBytes, shareBytes));
             long changeBytes = targetBytes - creditBytes[localIndex];
             if (changeBytes > targetBytes / 2 || changeBytes < -targetBytes) {
