@@ -1,5 +1,6 @@
 package io.keylane.protocol;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -21,6 +22,10 @@ public record Placement(int version, List<NodeEndpoint> nodes, int[] replicas, L
 
     public int getShardCount() {
         return replicas.length / REPLICA_COUNT;
+    }
+
+    public boolean hasReplicaOn(String nodeName) {
+        return Arrays.stream(replicas).anyMatch(node -> nodes.get(node).name().equals(nodeName));
     }
 
     /** Returns the index into {@code nodes} of one replica of {@code shard}. */

@@ -206,7 +206,10 @@ final class StatusReporter {
         String delay = shards.withoutQuorumCount() > 0
                 ? shards.describeMissingQuorum()
                 : tracker.describeDelay(job.decidedEpoch() + 1);
-        if (controller.edits.hasEditor()) {
+        if (controller.backups.isAwaitingBackup(job)) {
+            return new Condition(
+                    JobState.STARTING, "Waiting for the storage nodes that may have a newer backup of the job");
+        } else if (controller.edits.hasEditor()) {
             return new Condition(JobState.RESTARTING, "A command is changing the stored state");
         } else if (job.attempt().workers().isEmpty()) {
             return new Condition(

@@ -39,6 +39,11 @@ public interface ReplicatedLog {
         return 0;
     }
 
+    /** Returns whether this coordinator has won {@code term} after a majority had restarted, possibly on old disks. Does not block. */
+    default boolean mayLackCommits(long term) {
+        return false;
+    }
+
     /** Returns why this running coordinator cannot acknowledge entries or take part in an election, as in "has ..."; or an empty string. */
     default String describeFailure() {
         return "";

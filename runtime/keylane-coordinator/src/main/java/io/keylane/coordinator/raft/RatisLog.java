@@ -158,6 +158,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public boolean mayLackCommits(long term) {
+        return guard.mayLackCommits(term);
+    }
+
+    @Override
     public List<String> getPeerNames() {
         return peerNames;
     }

@@ -44,6 +44,9 @@ final class RestartGuard {
     private boolean isVerified;
     private long historyId;
 
+    /** The last term in which this coordinator has won the votes of an unverified majority, or 0. */
+    private long unverifiedTerm;
+
     RestartGuard(List<String> peerNames) {
         this.peerNames = peerNames.stream().sorted().toList();
     }
@@ -145,6 +148,19 @@ final class RestartGuard {
                         .allMatch(lastEntry -> matchedEntry.compareTo(lastEntry) >= 0)) {
             markVerified();
         }
+    }
+
+    /** Records that all peers have voted for this coordinator in {@code term}. {@code unverifiedCount} includes the candidate. */
+    synchronized void recordUnanimousVote(long term, int unverifiedCount) {
+        if (unverifiedCount >= getMajorityCount()) {
+            unverifiedTerm = Math.max(unverifiedTerm, term);
+        }
+        markVerified();
+    }
+
+    /** Returns whether all coordinators that had acknowledged a commit before {@code term} may have forgotten it. */
+    synchronized boolean mayLackCommits(long term) {
+        return term == unverifiedTerm;
     }
 
     synchronized void markVerified() {

@@ -68,17 +68,18 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                             (name, incarnation) -> callVoter(name, request).incarnation() == incarnation);
             return isCounted ? reply : rejectVote(reply);
         }
+        int unverifiedCount = isCandidateVerified ? 0 : 1;
         for (String peerName : peerNames) {
-            if (!peerName.equals(voterName)
-                    && !RequestVoteReplyProto.parseFrom(
-                                    callVoter(peerName, request).reply())
-                            .getServerReply()
-                            .getSuccess()) {
+            GuardedService.VoteReply peerVote = peerName.equals(voterName) ? vote : callVoter(peerName, request);
+            if (!RequestVoteReplyProto.parseFrom(peerVote.reply())
+                    .getServerReply()
+                    .getSuccess()) {
                 return rejectVote(reply);
             }
+            unverifiedCount += peerVote.isVerified() ? 0 : 1;
         }
         if (!request.getPreVote()) {
-            guard.markVerified();
+            guard.recordUnanimousVote(request.getCandidateTerm(), unverifiedCount);
         }
         // Ratis ignores the vote of a peer with an empty log. With two empty disks, nobody could be elected.
         return reply.toBuilder().clearLastEntry().build();

@@ -33,6 +33,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 
 /** Real Ratis logs in one process, on real files, joined by an in-memory network that can drop messages. */
 final class RaftCluster implements AutoCloseable {
@@ -142,6 +143,17 @@ final class RaftCluster implements AutoCloseable {
 
     boolean isVerified(String name) {
         return nodes.get(name).log.isVerified();
+    }
+
+    long getCurrentTerm(String name) {
+        return nodes.get(name).log.getCurrentTerm();
+    }
+
+    /** Returns whether a running node has won a term after {@code formerTerm} with a log that may lack commits. */
+    boolean mayLackCommitsAfter(long formerTerm) {
+        return nodes.values().stream()
+                .anyMatch(node -> LongStream.rangeClosed(formerTerm + 1, node.log.getCurrentTerm())
+                        .anyMatch(node.log::mayLackCommits));
     }
 
     boolean isLeader(String name) {

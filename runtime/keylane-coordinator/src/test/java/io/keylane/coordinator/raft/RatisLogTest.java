@@ -105,6 +105,25 @@ final class RatisLogTest {
         assertThat(cluster.getRestoredSnapshotCount(leader)).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void mayLackCommitsOnlyAfterRestartOfMajority(int restartedCount) throws IOException {
+        RaftCluster.waitUntil(
+                "all nodes are verified", () -> RaftCluster.NAMES.stream().allMatch(cluster::isVerified));
+        long formerTerm = cluster.getCurrentTerm(leader);
+        List<String> names = List.of(leader, follower, otherFollower).subList(0, restartedCount);
+        cluster.setDropRule((sender, receiver) -> true);
+        for (String name : names) {
+            cluster.stopNode(name);
+            cluster.startNode(name);
+        }
+        RaftCluster.waitUntil("no node leads", () -> RaftCluster.NAMES.stream().noneMatch(cluster::isLeader));
+        cluster.healNetwork();
+        cluster.commitCommands(1);
+
+        assertThat(cluster.mayLackCommitsAfter(formerTerm)).isEqualTo(restartedCount > 1);
+    }
+
     @Test
     void electsNobodyInColdStartWithoutAllNodes() throws IOException {
         for (String name : RaftCluster.NAMES) {

@@ -60,6 +60,7 @@ public final class SimulatedLog {
     private int snapshotEntryCount;
     private Member leader;
     private long term;
+    private long unverifiedTerm;
     private long lastMajorityNanos;
 
     public SimulatedLog(SimulatedCluster cluster, List<String> coordinatorNames) {
@@ -142,6 +143,9 @@ public final class SimulatedLog {
     }
 
     private void superviseLeadership() {
+        if (members.values().stream().filter(member -> !member.isVerified).count() > names.size() / 2) {
+            unverifiedTerm = term + 1;
+        }
         for (Member member : members.values()) {
             member.isVerified |= members.size() == names.size()
                     && members.values().stream().allMatch(peer -> areConnected(member, peer));
@@ -234,6 +238,11 @@ public final class SimulatedLog {
         @Override
         public long getCurrentTerm() {
             return isLeading ? leadershipTerm : term;
+        }
+
+        @Override
+        public boolean mayLackCommits(long electedTerm) {
+            return electedTerm == unverifiedTerm;
         }
 
         @Override

@@ -9,6 +9,7 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.JobRestoration;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.StoredHistory;
+import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.BackupMessage.Backup;
@@ -21,7 +22,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * Sends each commit of one job to the replicas of its shard 0, and restores the job from them if the log has lost commits.
  *
  * <p>The leader announces a new checkpoint, attempt, placement or stop only once a storage node has synced it. So nobody learns
- * of a commit that has fewer than three durable copies. If the replicas do not answer, any other storage node may sync it.
+ * of a commit that has fewer than three durable copies. If the replicas do not answer, any other storage node may sync it,
+ * so a leader whose log may lack commits waits for all nodes of the placement.
  */
 public final class JobBackups {
     private static final Logger LOG = LoggerFactory.getLogger(JobBackups.class);
@@ -49,7 +50,7 @@ public final class JobBackups {
     /** A later command may be the one that ends the wait, so a commit is then applied behind the {@link BackupBarrier}. */
     private static final Duration MAX_APPLY_DELAY = Duration.ofSeconds(3);
 
-    /** How long a restoration waits for a holder that has not reported, and may have a newer backup. */
+    /** How long a leader waits for a node that has not reported, and may have a newer backup. */
     static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(30);
 
     /** {@code job} is the result of a committed {@code command} that the leader has yet to apply. */
@@ -143,7 +144,7 @@ public final class JobBackups {
             }
         } else if (report.diskFailure().isEmpty() && !(job.lifecycle() instanceof Lifecycle.LogLost)) {
             boolean isBehind = listHolders(job).contains(nodeName) && recordReport(nodeName, position, job);
-            if (isBehind || isAckOverdue(job)) {
+            if (isBehind || (isAckOverdue(job) && maySyncBackup(context, job, nodeName))) {
                 sendBackupIfDue(nodeName, appliedJob);
             } else {
                 sentBackups.computeIfPresent(
@@ -204,15 +205,23 @@ public final class JobBackups {
     public boolean isAwaitingBackup(JobRecord job) {
         requestDeadlinesNanos.values().removeIf(deadlineNanos -> context.clock.getNanos() >= deadlineNanos);
         return !requestDeadlinesNanos.isEmpty()
+                || (context.log.mayLackCommits(context.term) && isAwaitingHolder(context, storage, job, 0))
                 || (planRestoration(job) instanceof Change.RestoreJob planned
                         && isAwaitingHolder(context, storage, planned.job(), restoredJobNanos));
     }
 
-    /** Returns whether a holder of {@code backup}, which arrived at {@code arrivalNanos}, may yet report a newer one. */
-    static boolean isAwaitingHolder(
-            LeaderContext context, StorageRegistry storage, JobRecord backup, long arrivalNanos) {
-        return !context.clock.hasElapsed(arrivalNanos, HOLDER_TIMEOUT)
-                && listHolders(backup).stream().map(storage::findReport).anyMatch(Objects::isNull);
+    /** Returns whether a node may yet report a backup that is ahead of {@code job}, in a wait that began at {@code startNanos}. */
+    static boolean isAwaitingHolder(LeaderContext context, StorageRegistry storage, JobRecord job, long startNanos) {
+        return !context.clock.hasElapsed(startNanos, HOLDER_TIMEOUT)
+                && job.placement().nodes().stream()
+                        .map(NodeEndpoint::name)
+                        .anyMatch(name -> storage.findReport(name) == null && maySyncBackup(context, job, name));
+    }
+
+    /** A decommissioned node stays in the placement, and must not delay a restoration once it has no replica. */
+    private static boolean maySyncBackup(LeaderContext context, JobRecord job, String nodeName) {
+        return !context.state.getStorageMembership().isDecommissioned(nodeName)
+                || job.placement().hasReplicaOn(nodeName);
     }
 
     static @Nullable BackupPosition findPosition(StorageReport report, int jobId) {

@@ -279,9 +279,7 @@ public final class StorageRegistry {
     }
 
     public boolean holdsReplica(String nodeName) {
-        return context.state.getJobs().stream().map(JobRecord::placement).anyMatch(placement -> Arrays.stream(
-                        placement.replicas())
-                .anyMatch(node -> placement.nodes().get(node).name().equals(nodeName)));
+        return context.state.getJobs().stream().anyMatch(job -> job.placement().hasReplicaOn(nodeName));
     }
 
     boolean isResponsive(String nodeName) {
