@@ -9,3 +9,6 @@
 **Test.** `ConcurrentErasureIT.eraseKeyDuringDeletion`.
 
 **Cost.** An erasure with an unreachable savepoint takes up to 10 s longer.
+
+**Other runs.** With this fix, seeds 1 to 6 passed, two of them with two rounds. A build without the fixes of adoption-4 and erasure-6 failed: its export had an erased card.
+One run failed because the test searched for whole keys, whose prefixes the store omits; it now searches for their suffixes.
