@@ -29,4 +29,6 @@ and a gateway accepts none for a shard that it knows to be moving.
 | Record the placement version of stage requests | A worker can stage a segment before it learns the placement under which it commits. |
 | Let the move's end wait for the two reports | A replica that fails after the joint checkpoint would block the move that restores the quorum. |
 
-**Cost:** without a leader, the keys of moving shards get 503, and all keys do if the gateway has missed a placement. A move can wait one more report of the storage nodes.
+**Cost:** without a leader, the keys of moving shards get 503, and all keys do if the gateway has missed a placement. A move can wait one more report of the storage nodes, and does not end while two old replicas reach the workers but not the leader.
+
+Two cases of `ShardMoveTest` ended moves of shards that had lost two replicas, which only their scripted workers permit. They now require that of all other shards, and of these once a second replica returns.

@@ -8,6 +8,7 @@ import io.keylane.coordinator.state.ClusterState;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +113,11 @@ final class ShardMoveTest {
         assertThat(getMoves()).isNotEmpty().noneMatch(move -> move.toNode() == learner);
         finishRepairs();
         cluster.runForMillis(40_000);
-        assertMovedOff(0, learner);
+        assertMovedOffUnlessBothAreLost(0, learner);
+
+        cluster.simulation.findRunningNode("storage-0").setPaused(false);
+        cluster.runForMillis(10_000);
+        assertMovedOff(learner);
     }
 
     @Test
@@ -181,7 +186,11 @@ final class ShardMoveTest {
         finishRepairs();
         cluster.runForMillis(10_000);
 
-        assertMovedOff(1, 2);
+        assertMovedOffUnlessBothAreLost(1, 2);
+
+        cluster.simulation.findRunningNode("storage-1").setPaused(false);
+        cluster.runForMillis(10_000);
+        assertMovedOff(2);
     }
 
     @Test
@@ -246,6 +255,27 @@ final class ShardMoveTest {
     /** Further moves may even out the shard counts. */
     private List<ShardMove> getMovesOffLostNode() {
         return getMoves().stream().filter(move -> move.fromNode() == 0).toList();
+    }
+
+    /** Scripted workers commit without a quorum. A shard that lacks one has a learner, but keeps its replicas. */
+    private void assertMovedOffUnlessBothAreLost(int firstNode, int secondNode) {
+        Placement placement = cluster.getJob().placement();
+        List<Integer> shardsWithoutQuorum = new ArrayList<>();
+        for (int shard = 0; shard < placement.getShardCount(); shard++) {
+            int[] replicas = Arrays.copyOfRange(
+                    placement.replicas(), shard * Placement.REPLICA_COUNT, (shard + 1) * Placement.REPLICA_COUNT);
+            assertThat(replicas).doesNotHaveDuplicates();
+            if (Arrays.stream(replicas).anyMatch(node -> node == firstNode || node == secondNode)) {
+                assertThat(replicas).contains(firstNode, secondNode);
+                shardsWithoutQuorum.add(shard);
+            }
+        }
+        assertThat(shardsWithoutQuorum).hasSizeLessThan(placement.getShardCount() / 2);
+        assertThat(getMoves())
+                .noneMatch(ShardMove::isJoint)
+                .map(ShardMove::shard)
+                .isEqualTo(shardsWithoutQuorum);
+        assertThat(cluster.getStatus().underReplicatedShardCount()).isEqualTo(shardsWithoutQuorum.size());
     }
 
     private void assertMovedOff(int... nodes) {
