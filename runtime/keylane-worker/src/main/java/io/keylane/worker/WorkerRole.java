@@ -115,7 +115,10 @@ public final class WorkerRole implements NodeRole {
         } catch (Throwable exception) {
             throw new StartupException(
                     "Cannot start job '%s': %s"
-                            .formatted(job.getName(), RedactedException.describeStartFailure(exception)),
+                            .formatted(
+                                    job.getName(),
+                                    RedactedException.describeStartFailure(
+                                            exception, job.getClass().getClassLoader())),
                     RedactedException.redactException(exception));
         }
     }

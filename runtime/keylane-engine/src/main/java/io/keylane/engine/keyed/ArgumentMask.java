@@ -71,11 +71,11 @@ public final class ArgumentMask {
      * Masks {@code message}, which describes an exception of a job's or library's code. That code may have transformed an argument in any way,
      * so only its own constants remain, and the placeholders of unchanged arguments.
      */
-    public String maskDerivedText(String message, Throwable exception) {
+    public String maskDerivedText(String message, Throwable exception, ClassLoader jobLoader) {
         if (arguments.isEmpty() || RedactedException.isThrownByKeylane(exception)) {
             return maskValues(message);
         }
-        Set<String> knownTexts = CodeLiterals.collectLiterals(exception);
+        Set<String> knownTexts = CodeLiterals.collectLiterals(exception, jobLoader);
         knownTexts.removeIf(literal -> literal.length() <= 1);
         knownTexts.add("Caused by");
         for (String argument : arguments) {

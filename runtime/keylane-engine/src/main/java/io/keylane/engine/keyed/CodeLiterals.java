@@ -26,7 +26,7 @@ final class CodeLiterals {
     private CodeLiterals() {}
 
     /** Returns the names of the classes of {@code exception} and its causes, and the constants of those and of their stack frames. */
-    static Set<String> collectLiterals(Throwable exception) {
+    static Set<String> collectLiterals(Throwable exception, ClassLoader jobLoader) {
         Set<String> classNames = new HashSet<>();
         Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
         for (Throwable cause = exception; cause != null && visited.add(cause); cause = cause.getCause()) {
@@ -35,9 +35,7 @@ final class CodeLiterals {
         }
         Set<String> literals = new HashSet<>(classNames);
         for (String className : classNames) {
-            try (InputStream file = Thread.currentThread()
-                    .getContextClassLoader()
-                    .getResourceAsStream(className.replace('.', '/') + ".class")) {
+            try (InputStream file = jobLoader.getResourceAsStream(className.replace('.', '/') + ".class")) {
                 if (file != null) {
                     readConstants(new DataInputStream(file), literals);
                 }

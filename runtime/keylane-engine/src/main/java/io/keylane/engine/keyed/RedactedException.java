@@ -51,7 +51,7 @@ public final class RedactedException extends RuntimeException {
     }
 
     /** Describes an exception from before the first record. An {@link IllegalArgumentException} is how a job refuses its arguments. */
-    public static String describeStartFailure(Throwable exception) {
+    public static String describeStartFailure(Throwable exception, ClassLoader jobLoader) {
         String description = exception instanceof IllegalArgumentException
                 ? String.valueOf(exception.getMessage())
                 : describeConnectorFailure(exception);
@@ -59,7 +59,7 @@ public final class RedactedException extends RuntimeException {
             return limitLength(description);
         }
         if (exception instanceof IllegalArgumentException) {
-            return limitLength(argumentMask.maskDerivedText(description, exception));
+            return limitLength(argumentMask.maskDerivedText(description, exception, jobLoader));
         }
         return limitLength(
                 exception instanceof ConnectorException

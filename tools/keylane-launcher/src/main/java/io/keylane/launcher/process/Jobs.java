@@ -74,15 +74,18 @@ public final class Jobs {
                 return JobGraph.buildGraph(job, arguments);
             } catch (Throwable exception) {
                 var mask = new ArgumentMask(showsArguments ? List.of() : arguments);
-                throw new StartupException("Job '%s': %s".formatted(jobName, describeFailure(exception, mask)));
+                throw new StartupException("Job '%s': %s"
+                        .formatted(
+                                jobName,
+                                describeFailure(exception, mask, job.getClass().getClassLoader())));
             }
         });
     }
 
     /** A job refuses its arguments with an {@link IllegalArgumentException}, and a connector describes its own failure. A {@link LinkageError} names the missing code. Others need their stack trace. */
-    private static String describeFailure(Throwable exception, ArgumentMask mask) {
+    private static String describeFailure(Throwable exception, ArgumentMask mask, ClassLoader jobLoader) {
         if (exception instanceof IllegalArgumentException) {
-            return mask.maskDerivedText(String.valueOf(exception.getMessage()), exception);
+            return mask.maskDerivedText(String.valueOf(exception.getMessage()), exception, jobLoader);
         }
         if (exception instanceof ConnectorException || exception instanceof ConnectorUnavailableException) {
             return mask.maskValues(String.valueOf(exception.getMessage()));
@@ -93,7 +96,8 @@ public final class Jobs {
         StringWriter trace = new StringWriter();
         exception.printStackTrace(new PrintWriter(trace));
         return Arrays.stream(STACK_FRAME_BOUNDARY.split(trace.toString().strip(), -1))
-                .map(text -> STACK_FRAME.matcher(text).matches() ? text : mask.maskDerivedText(text, exception))
+                .map(text ->
+                        STACK_FRAME.matcher(text).matches() ? text : mask.maskDerivedText(text, exception, jobLoader))
                 .collect(Collectors.joining("\n"));
     }
 
