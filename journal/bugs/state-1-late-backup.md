@@ -26,3 +26,6 @@ A decommissioned node without replicas gets no backup and is not awaited. `statu
 - The wait ends after 30 s, as before. Without that limit, one dead node would block each cold start.
 - A successor of the waiting leader does not know that the log may lack commits (`failsToRestoreCommitOfLateNodeIfLeaderChangesMeanwhile`). That needs a log entry, which was not tried. A restoration waits under any leader.
 - A node that has joined but is not yet in the placement can sync a backup, and is not awaited. This was only read.
+
+**A design that is left to try.** Announce a commit only after two nodes have synced it. A new leader already waits for two replicas of shard 0, so one late node could then lose nothing, under any leader.
+The barrier also holds each other message, though. With two failed disks, or after an election beside two dead nodes, it would block the directives and deletions that end that fault, so it needs a separate rule for those.
