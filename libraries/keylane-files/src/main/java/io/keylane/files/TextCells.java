@@ -16,7 +16,10 @@ final class TextCells {
         generator.writeFieldName(property.name());
         String text = cell.strip();
         Class<?> valueClass = property.type().getValueClass();
-        if (valueClass == String.class && !(text.isEmpty() && property.type().isOptional())) {
+        if (property.type().isOptional() && property.type().hasCustomDeserializer() && !text.isEmpty()) {
+            generator.writeString(text);
+        } else if (valueClass == String.class
+                && !(text.isEmpty() && property.type().isOptional())) {
             generator.writeString(cell);
         } else if (text.isEmpty()) {
             generator.writeNull();

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@link JsonFormat} binds at one position of a row, at any depth. It determines the JSON form of a table's value. Thread-safe. */
 public final class ValueType {
-    private record Declaration(JavaType type, boolean hasCustomDeserializer) {}
+    private record Declaration(JavaType type, boolean hasCustomDeserializer, boolean isRow) {}
 
     private static final ObjectMapper MAPPER = JsonFormat.createMapperBuilder().build();
     private static final DeserializationConfig CONFIG = MAPPER.getDeserializationConfig();
@@ -55,8 +55,16 @@ public final class ValueType {
         isOptional = declaration.type.isReferenceType();
         JavaType declaredType = isOptional ? declaration.type.getContentType() : declaration.type;
         BeanDescription declaredBean = findBean(declaredType);
+        if (declaredBean != null && !declaration.isRow) {
+            declaredType = refineType(declaredBean.getClassInfo(), declaredType);
+            declaredBean = findBean(declaredType);
+        }
         ValueInstantiator creators = declaredBean == null ? null : findCreators(declaredBean);
         JavaType delegateType = creators == null ? null : findDelegateType(creators);
+        if (declaration.isRow && delegateType != null && findBean(delegateType) == null) {
+            // A map or tree names no columns, so the properties of the row class do.
+            delegateType = null;
+        }
         type = Objects.requireNonNullElse(delegateType, declaredType);
         bean = delegateType == null ? declaredBean : findBean(delegateType);
         hasCustomDeserializer =
@@ -68,7 +76,7 @@ public final class ValueType {
     }
 
     static ValueType forClass(Class<?> rowClass) {
-        return new ValueType(new Declaration(MAPPER.constructType(rowClass), false), new ConcurrentHashMap<>());
+        return new ValueType(new Declaration(MAPPER.constructType(rowClass), false, true), new ConcurrentHashMap<>());
     }
 
     /** Is not primitive. An {@code Optional}, and a class that is created from one value, have the class of that value. */
@@ -84,7 +92,7 @@ public final class ValueType {
         return isOptional;
     }
 
-    /** Returns whether the job's own deserializer or converter decides which JSON it accepts. */
+    /** Returns whether the job's own deserializer, converter or pattern decides which JSON it accepts. */
     public boolean hasCustomDeserializer() {
         return hasCustomDeserializer;
     }
@@ -107,7 +115,7 @@ public final class ValueType {
         return resolveType(type.getKeyType(), hasCustomDeserializer);
     }
 
-    /** Returns the type of a field without a property, or null if the binding ignores its value. */
+    /** Returns the type of a field without a property, or null if the class itself declares no use for such a field. */
     public synchronized @Nullable ValueType findOtherFieldType() {
         AnnotatedMember anySetter = bean == null ? null : bean.findAnySetterAccessor();
         if (anySetter != null) {
@@ -173,19 +181,32 @@ public final class ValueType {
                             Stream.concat(Stream.of(name), aliases.stream().map(PropertyName::getSimpleName))
                                     .toList(),
                             resolveType(
-                                    definition.getPrimaryType(), hasCustomDeserializer || declaresDeserializer(member)),
+                                    refineType(member, definition.getPrimaryType()),
+                                    hasCustomDeserializer || declaresDeserializer(member)),
                             needsColumn));
         }
     }
 
     private ValueType resolveType(@Nullable JavaType memberType, boolean isCustom) {
         return resolvedTypes.computeIfAbsent(
-                new Declaration(Objects.requireNonNullElseGet(memberType, TypeFactory::unknownType), isCustom),
+                new Declaration(Objects.requireNonNullElseGet(memberType, TypeFactory::unknownType), isCustom, false),
                 declaration -> new ValueType(declaration, resolvedTypes));
     }
 
+    /** Applies {@code as}, {@code contentAs} and {@code keyAs} of {@code @JsonDeserialize}. */
+    private static JavaType refineType(Annotated element, JavaType type) {
+        try {
+            return ANNOTATIONS.refineDeserializationType(CONFIG, element, type);
+        } catch (JsonMappingException invalidDefinition) {
+            // The binding reports it.
+            return type;
+        }
+    }
+
     private static boolean declaresDeserializer(Annotated element) {
-        return ANNOTATIONS.findDeserializer(element) != null
+        var format = ANNOTATIONS.findFormat(element);
+        return (format != null && format.hasPattern())
+                || ANNOTATIONS.findDeserializer(element) != null
                 || ANNOTATIONS.findContentDeserializer(element) != null
                 || ANNOTATIONS.findKeyDeserializer(element) != null
                 || ANNOTATIONS.findDeserializationConverter(element) != null

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
@@ -18,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Semaphore;
@@ -50,6 +56,26 @@ class CsvFormatTest {
             @JsonUnwrapped(prefix = "shop_") Note shop) {
         public boolean isRefund() {
             return amount.value < 0;
+        }
+    }
+
+    static final class Shop {
+        private final Map<String, String> cells;
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        Shop(Map<String, String> cells) {
+            this.cells = cells;
+        }
+
+        public @Nullable String getName() {
+            return cells.get("name");
+        }
+    }
+
+    static final class GroupedNumberDeserializer extends JsonDeserializer<Long> {
+        @Override
+        public Long deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            return Long.valueOf(parser.getText().replace("'", ""));
         }
     }
 
@@ -151,6 +177,28 @@ class CsvFormatTest {
         byte[] content = "id;note;\"Price, net, EUR\"\n1;a;2".getBytes(StandardCharsets.UTF_8);
 
         assertThat(readRows("input.csv", content, Note.class, 0)).containsExactly(new Note(1, "a"));
+    }
+
+    @Test
+    void readsRowClassThatIsCreatedFromMap() throws IOException {
+        byte[] content = "id,name\n1,a".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(readRows("input.csv", content, Shop.class, 0))
+                .extracting("name")
+                .containsExactly("a");
+    }
+
+    @Test
+    void passesTextToDeserializerOfOptional() throws IOException {
+        record Row(
+                long id,
+
+                @JsonDeserialize(contentUsing = GroupedNumberDeserializer.class)
+                Optional<Long> count) {}
+        byte[] content = "id,count\n1,1'200\n2,".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(readRows("input.csv", content, Row.class, 0))
+                .containsExactly(new Row(1, Optional.of(1200L)), new Row(2, Optional.empty()));
     }
 
     @Test

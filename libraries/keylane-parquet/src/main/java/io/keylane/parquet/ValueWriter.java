@@ -1,15 +1,19 @@
 package io.keylane.parquet;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.files.RowType;
 import io.keylane.files.ValueType;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.time.DateTimeException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.Type;
@@ -17,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the lists, maps and structs of one file as JSON, and follows their target types to each primitive value. */
 final class ValueWriter {
+    private static final JsonFactory JSON = new JsonFactory();
+
     private final Map<ValueType, RowType> rowTypes = new HashMap<>();
 
     /** The hash code of a type would visit all its fields, for each value. */
@@ -106,7 +112,7 @@ final class ValueWriter {
         }
     }
 
-    /** Keeps the name of an unused field, so that the binding can refuse a misspelled one. */
+    /** A field gets its property's name only if no deserializer, builder, subtype or any-setter may expect its own. */
     private void writeMember(
             String name,
             RowType.@Nullable Property property,
@@ -115,13 +121,37 @@ final class ValueWriter {
             ValueType owner,
             JsonGenerator generator)
             throws IOException {
-        generator.writeFieldName(property == null ? name : property.name().getValue());
+        boolean isRenamed =
+                property != null && !property.name().getValue().equals(name) && owner.findOtherFieldType() == null;
+        generator.writeFieldName(
+                isRenamed ? Objects.requireNonNull(property).name().getValue() : name);
         ValueType target = property == null ? owner.findOtherFieldType() : property.type();
-        if (target == null || field == group.getType().getFieldCount()) {
+        if (field == group.getType().getFieldCount()) {
             generator.writeNull();
+        } else if (target == null) {
+            writeUndeclaredField(group, field, owner.getElementType(), generator);
         } else {
             writeField(group, field, target, generator);
         }
+    }
+
+    /**
+     * The binding may still use the field, for example as a type id. A value without a JSON form becomes {@code [[]]}, which a typed property
+     * refuses, and which does not invalidate the row if the field is unused.
+     */
+    private void writeUndeclaredField(Group group, int field, ValueType target, JsonGenerator generator)
+            throws IOException {
+        var json = new StringWriter();
+        try (JsonGenerator buffer = JSON.createGenerator(json)) {
+            writeField(group, field, target, buffer);
+        } catch (MalformedBytesException
+                | DateTimeException
+                | ArithmeticException
+                | NumberFormatException inconvertible) {
+            generator.writeRawValue("[[]]");
+            return;
+        }
+        generator.writeRawValue(json.toString());
     }
 
     private Map<Integer, RowType.Property> matchFields(ValueType target, List<String> fieldNames) {

@@ -136,7 +136,7 @@ class ParquetFormatTest {
         long julianMicros = time.toEpochSecond(ZoneOffset.UTC) * 1_000_000 + 2_440_588 * microsPerDay;
         var value = new NanoTime((int) (julianMicros / microsPerDay), julianMicros % microsPerDay * 1000);
 
-        Path file = writeFile("required int96 time;", 1, builder -> builder, row -> row.add("time", value));
+        Path file = writeFile(directory, "required int96 time;", 1, builder -> builder, row -> row.add("time", value));
 
         assertThat(bindRow(file, Row.class).time).isEqualTo(time);
     }
@@ -146,6 +146,7 @@ class ParquetFormatTest {
         record Keys(Set<Integer> ids) {}
         record Entries(Map<Integer, String> ids) {}
         Path file = writeFile(
+                directory,
                 "required group ids (MAP) { repeated group key_value { required int32 key; } }",
                 1,
                 builder -> builder,
@@ -159,6 +160,7 @@ class ParquetFormatTest {
     void declaresRowInvalidIfValueIsOutOfRange() throws IOException {
         record Row(String time) {}
         Path file = writeFile(
+                directory,
                 "required int64 time (TIME(MICROS,true));",
                 1,
                 builder -> builder,
@@ -193,6 +195,7 @@ class ParquetFormatTest {
         Random random = new Random(1);
         List<String> expected = new ArrayList<>();
         Path file = writeFile(
+                directory,
                 "optional binary note (STRING);",
                 20_000,
                 builder -> builder.withWriterVersion(version)
@@ -217,8 +220,12 @@ class ParquetFormatTest {
                 .hasStackTraceContaining("wrong checksum");
     }
 
-    private Path writeFile(
-            String fields, int rowCount, UnaryOperator<ExampleParquetWriter.Builder> settings, Consumer<Group> filler)
+    static Path writeFile(
+            Path directory,
+            String fields,
+            int rowCount,
+            UnaryOperator<ExampleParquetWriter.Builder> settings,
+            Consumer<Group> filler)
             throws IOException {
         Path file = directory.resolve("input.parquet");
         MessageType schema = MessageTypeParser.parseMessageType("message row { " + fields + " }");
@@ -234,7 +241,7 @@ class ParquetFormatTest {
         return file;
     }
 
-    private static <T> T bindRow(Path file, Class<T> rowClass) throws IOException {
+    static <T> T bindRow(Path file, Class<T> rowClass) throws IOException {
         String row = readRows(new ParquetFormat(), file, rowClass, 1).get(0);
         return JsonFormat.forClass(rowClass)
                 .fromJson(row.substring("1 ".length()).replace('\'', '"'));
