@@ -30,6 +30,4 @@ No restart occurred, but both results are worse than one. [Timers](flow-1-timers
 
 **Test.** `BackpressureScenarioTest.failsToAvoidRollbackIfSlowKeyFollowsCheapRecords` is the expected failure.
 
-## Open observations
-
-- A burst of external calls on many keys has no detector. After cheap records, a checkpoint waits until the concurrency limit has passed all of them. This is from the code.
+A burst of external calls on many keys [is rolled back too](broadcast-7-silent-service-stops-output.md).

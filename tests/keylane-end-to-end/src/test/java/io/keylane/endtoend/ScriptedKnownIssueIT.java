@@ -20,7 +20,6 @@ class ScriptedKnownIssueIT {
     @KnownIssue("The README's known issues describe each id.")
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
-            broadcast-7, broadcast/service_outage_stops_output.py
             listed-8, listed/unassigned_worker_resumes_stopped_job.py
             gateway-15, gateway/lookup_names_unlisted_checkpoint.py
             """)

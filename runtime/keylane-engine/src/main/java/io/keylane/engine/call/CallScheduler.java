@@ -3,8 +3,10 @@ package io.keylane.engine.call;
 import io.keylane.api.function.AsyncCall;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,16 +35,28 @@ public final class CallScheduler {
     /** A timeout that is handled this much too late shows a pause. */
     private static final long MIN_PAUSE_NANOS = 20_000_000;
 
+    /** Two calls of this duration outlast the round trip of credit, so their limit idles no slot and can outlast the wait. */
+    private static final long SLOW_CALL_NANOS = 250_000_000;
+
     /** Receives either a response or a failure. */
     public interface ResultListener<R> {
         void handleResult(@Nullable R response, @Nullable Throwable failure);
     }
+
+    /**
+     * The waiting calls of one name, which need {@code drainNanos} at their recent rate.
+     *
+     * @param listeners those of the waiting requests, in order
+     * @param recordLimit see {@link #updateRecordLimit}
+     */
+    public record Overload(String callName, List<ResultListener<?>> listeners, long recordLimit, long drainNanos) {}
 
     /** The calls of one name. */
     static final class CallQueue {
         final CallSlots.Slots slots;
         private final Set<Call<?>> runningCalls = new LinkedHashSet<>();
         private final ArrayDeque<Call<?>> waitingCalls = new ArrayDeque<>();
+        private final CallRate rate = new CallRate();
 
         /** An exponential moving average; 0 until the first call has ended. */
         double meanDurationNanos;
@@ -50,6 +65,9 @@ public final class CallScheduler {
         double recentRecordCount;
 
         double recentCallCount;
+
+        /** The running calls when others last waited; 0 if none has waited. */
+        int usableSlotCount;
 
         CallQueue(CallSlots.Slots slots) {
             this.slots = slots;
@@ -60,13 +78,44 @@ public final class CallScheduler {
             meanDurationNanos += weight * (Math.max(1, durationNanos) - meanDurationNanos);
             recentRecordCount *= 1 - DURATION_WEIGHT;
             recentCallCount = recentCallCount * (1 - DURATION_WEIGHT) + 1;
+            rate.countEndedCall();
         }
 
         /** The limit leaves at least one waiting call per running one, so that it does not lower the throughput. */
         long computeRecordLimit(long drainTimeNanos) {
             double callsPerSlot = meanDurationNanos == 0 ? 2 : Math.max(2, drainTimeNanos / meanDurationNanos);
-            double recordsPerCall = Math.max(1, recentRecordCount / Math.max(1, recentCallCount));
-            return (long) (Math.max(1, runningCalls.size()) * callsPerSlot * recordsPerCall);
+            return (long) (usableSlotCount * callsPerSlot * computeRecordsPerCall());
+        }
+
+        @Nullable
+        Overload findOverload(long blockedRecordCount, long drainTimeNanos, long nowNanos) {
+            if (waitingCalls.isEmpty()) {
+                rate.stopMeasuring();
+                return null;
+            }
+            AsyncCall<?, ?> declaration = waitingCalls.getFirst().declaration;
+            double backlogCallCount = Math.max(waitingCalls.size(), blockedRecordCount / computeRecordsPerCall());
+            long drainNanos = rate.measureOverloadNanos(backlogCallCount, declaration.maxConcurrency(), nowNanos);
+            return drainNanos == 0
+                    ? null
+                    : new Overload(
+                            declaration.name(), listWaitingListeners(), computeRecordLimit(drainTimeNanos), drainNanos);
+        }
+
+        private List<ResultListener<?>> listWaitingListeners() {
+            List<ResultListener<?>> listeners = new ArrayList<>();
+            for (Call<?> call : waitingCalls) {
+                if (call.listener instanceof RequestBatch<?, ?> batch) {
+                    listeners.addAll(batch.getListeners());
+                } else {
+                    listeners.add(call.listener);
+                }
+            }
+            return listeners;
+        }
+
+        private double computeRecordsPerCall() {
+            return Math.max(1, recentRecordCount / Math.max(1, recentCallCount));
         }
     }
 
@@ -139,20 +188,37 @@ public final class CallScheduler {
     }
 
     /**
-     * Counts {@code finishedCount} more finished records. While calls wait for their concurrency limit, returns how many
-     * records can finish within {@code drainTimeNanos}, and otherwise {@code Long.MAX_VALUE}.
+     * Counts {@code finishedCount} more finished records. While calls wait for their concurrency limit, and afterwards while they
+     * are slow, returns how many records can finish within {@code drainTimeNanos}, and otherwise {@code Long.MAX_VALUE}.
      */
     public long updateRecordLimit(long finishedCount, long drainTimeNanos) {
         long recordLimit = Long.MAX_VALUE;
         if (!queuesByName.isEmpty()) {
             for (CallQueue queue : queuesByName.values()) {
                 queue.recentRecordCount += finishedCount;
-                if (!queue.waitingCalls.isEmpty()) {
+                boolean hasWaitingCall = !queue.waitingCalls.isEmpty();
+                if (hasWaitingCall) {
+                    queue.usableSlotCount = Math.max(1, queue.runningCalls.size());
+                }
+                // The queue of a chained operator runs empty between epochs.
+                if (hasWaitingCall || (queue.usableSlotCount > 0 && queue.meanDurationNanos >= SLOW_CALL_NANOS)) {
                     recordLimit = Math.min(recordLimit, queue.computeRecordLimit(drainTimeNanos));
                 }
             }
         }
         return recordLimit;
+    }
+
+    /** Must follow {@link #updateRecordLimit}. {@code blockedRecordCount} records wait for their keys, and so have not made their calls yet. */
+    public void reportOverloads(long blockedRecordCount, long drainTimeNanos, Consumer<Overload> consumer) {
+        if (!queuesByName.isEmpty()) {
+            for (CallQueue queue : queuesByName.values()) {
+                Overload overload = queue.findOverload(blockedRecordCount, drainTimeNanos, loop.getNanos());
+                if (overload != null) {
+                    consumer.accept(overload);
+                }
+            }
+        }
     }
 
     public long getRunningCount() {

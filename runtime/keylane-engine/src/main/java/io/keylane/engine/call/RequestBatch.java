@@ -37,6 +37,10 @@ final class RequestBatch<Q, R> implements ResultListener<List<R>> {
         return action != null;
     }
 
+    List<ResultListener<R>> getListeners() {
+        return listeners;
+    }
+
     boolean isFull() {
         return requests.size() >= batching.maxSize();
     }

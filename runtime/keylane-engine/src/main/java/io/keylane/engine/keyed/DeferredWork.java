@@ -125,7 +125,7 @@ final class DeferredWork implements Callback<Object> {
         for (PendingCall<?, ?> call : unstartedCalls) {
             invocation.outstandingReadCount++;
             runningCallCount++;
-            call.startCall(services.calls, () -> {
+            call.startCall(services.calls, invocation, () -> {
                 runningCallCount--;
                 finishWait();
             });

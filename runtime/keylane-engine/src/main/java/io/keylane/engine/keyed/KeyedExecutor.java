@@ -1,6 +1,7 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.flow.EffectBudget;
@@ -179,6 +180,11 @@ public final class KeyedExecutor {
         boolean hasReadyShadows = runAhead.runReadyShadows(maxCallbackCount);
         boolean hasReadyOutputs = outputs.writeReadyOutputs(maxCallbackCount);
         return scheduler.refillReadyQueues() || hasReadyShadows || hasReadyOutputs;
+    }
+
+    /** Returns the records and timers whose calls wait in {@code overload}, in order. */
+    public static List<Invocation> listCallers(CallScheduler.Overload overload) {
+        return PendingCall.listCallers(overload).toList();
     }
 
     /** Returns whether a function is running ahead, with its effects discarded. */

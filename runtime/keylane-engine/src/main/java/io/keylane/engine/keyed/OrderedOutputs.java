@@ -82,7 +82,7 @@ final class OrderedOutputs {
         OutputQueue queue = queuesByKey.computeIfAbsent(invocation.key, OutputQueue::new);
         queue.outputs.addLast(held);
         for (AsyncEmission<?> emission : held.emissions) {
-            emission.call().startCall(calls, () -> scheduleQueue(queue));
+            emission.call().startCall(calls, invocation, () -> scheduleQueue(queue));
         }
     }
 

@@ -4,6 +4,7 @@ import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.AsyncCallException;
 import io.keylane.api.function.CallFuture;
 import io.keylane.engine.call.CallScheduler;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An external call that a callback requested. It starts only after that callback has returned normally. */
@@ -19,13 +20,15 @@ final class PendingCall<Q, R> implements CallFuture<R> {
         this.request = request;
     }
 
-    void startCall(CallScheduler scheduler, Runnable onComplete) {
-        scheduler.submitCall(declaration, request, (newResponse, newFailure) -> {
-            isComplete = true;
-            response = newResponse;
-            failure = newFailure;
-            onComplete.run();
-        });
+    /** Returns the invocations whose calls wait in {@code overload}, in order. */
+    static Stream<Invocation> listCallers(CallScheduler.Overload overload) {
+        return overload.listeners().stream()
+                .map(listener -> ((PendingCall<?, ?>.CallerListener) listener).caller)
+                .distinct();
+    }
+
+    void startCall(CallScheduler scheduler, Invocation caller, Runnable onComplete) {
+        scheduler.submitCall(declaration, request, new CallerListener(caller, onComplete));
     }
 
     boolean isComplete() {
@@ -42,5 +45,23 @@ final class PendingCall<Q, R> implements CallFuture<R> {
                     declaration.name(), failure == null ? new NullPointerException("The response is null") : failure);
         }
         return response;
+    }
+
+    private final class CallerListener implements CallScheduler.ResultListener<R> {
+        private final Invocation caller;
+        private final Runnable onComplete;
+
+        CallerListener(Invocation caller, Runnable onComplete) {
+            this.caller = caller;
+            this.onComplete = onComplete;
+        }
+
+        @Override
+        public void handleResult(@Nullable R newResponse, @Nullable Throwable newFailure) {
+            isComplete = true;
+            response = newResponse;
+            failure = newFailure;
+            onComplete.run();
+        }
     }
 }

@@ -31,6 +31,12 @@ final class InputLimits {
     boolean finishRound(long durationNanos, long addedEpochBytes, long nowNanos) {
         parts.outputEdge.finishRound();
         long callLimit = updateCallLimit();
+        parts.services
+                .getCalls()
+                .reportOverloads(
+                        parts.executor.getBlockedCount(),
+                        parts.limits.drainTimeNanos(),
+                        parts.overloads::handleOverloadedCalls);
         long finishedBytes = 0;
         long finishedCount = 0;
         for (int flowIndex = 0; flowIndex < parts.flows.getFlowCount(); flowIndex++) {

@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.InputFlows;
@@ -7,12 +8,15 @@ import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.OverloadException;
 import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.keyed.Invocation;
+import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -31,6 +35,14 @@ final class OverloadDetector {
 
     private static final int SLOW_KEY_RECORD_LIMIT = 8;
 
+    /** Calls are overloaded if a flow has this multiple of their limit, which its windows alone do not allow. */
+    private static final int CALL_OVERLOAD_FACTOR = 4;
+
+    /** A chained operator's windows cover two epochs, and further ones are in earlier fragments. */
+    private static final int CHAINED_CALL_OVERLOAD_FACTOR = 3 * CALL_OVERLOAD_FACTOR;
+
+    private static final int MAX_CALL_MARKS_PER_PARTITION = 32;
+
     /** Bounds the time for which a flow is replayed at its lowest limit. */
     private static final int MAX_REPLAY_COUNT = 8192;
 
@@ -41,6 +53,7 @@ final class OverloadDetector {
     private final EventLoop loop;
     private final ReplayMarks.FlowId[] flowIds;
     private final int taskIndex;
+    private final int callOverloadFactor;
 
     /** The finished records of each flow at the barrier of the last completed checkpoint, and at each later barrier. */
     private final TreeMap<Long, long[]> finishedCountsByEpoch = new TreeMap<>();
@@ -55,6 +68,7 @@ final class OverloadDetector {
         marks = context.environment().replayMarks();
         taskIndex = context.taskIndex();
         Fragment fragment = context.fragment();
+        callOverloadFactor = fragment == null ? CALL_OVERLOAD_FACTOR : CHAINED_CALL_OVERLOAD_FACTOR;
         flowIds = new ReplayMarks.FlowId[flows.getFlowCount()];
         Arrays.setAll(
                 flowIds, flowIndex -> new ReplayMarks.FlowId(fragment == null ? 0 : fragment.getIndex(), flowIndex));
@@ -134,6 +148,26 @@ final class OverloadDetector {
         }
     }
 
+    /** @throws OverloadException if a flow has admitted far more records than their calls now allow */
+    void handleOverloadedCalls(CallScheduler.Overload overload) {
+        long recordLimit = Math.max(SLOW_KEY_RECORD_LIMIT, overload.recordLimit());
+        List<Invocation> callers = KeyedExecutor.listCallers(overload).stream()
+                .filter(caller -> hasCallBurst(caller, recordLimit))
+                .toList();
+        // A rollback does not divide the calls of one record.
+        if (callers.size() > SLOW_KEY_RECORD_LIMIT && callers.stream().noneMatch(this::isReplayed)) {
+            Map<Integer, Integer> countsByPartition = new HashMap<>();
+            for (Invocation caller : callers) {
+                if (countsByPartition.merge(caller.getPartition(), 1, Integer::sum) <= MAX_CALL_MARKS_PER_PARTITION) {
+                    addMark(caller, recordLimit);
+                }
+                addLimit(caller, recordLimit);
+            }
+            throw new OverloadException("The waiting calls of '%s' would delay checkpoints by %d ms"
+                    .formatted(overload.callName(), TimeUnit.NANOSECONDS.toMillis(overload.drainNanos())));
+        }
+    }
+
     /** Makes the next attempt admit the records around {@code invocation} one at a time, so that checkpoints separate them. */
     void handleOversizedSegment(Invocation invocation) {
         addMark(invocation, 1);
@@ -181,6 +215,18 @@ final class OverloadDetector {
                 .orElse(-1);
     }
 
+    /** A service can turn slow again during a replay. That ends only an attempt that has committed records of the flow. */
+    private boolean hasCallBurst(Invocation caller, long recordLimit) {
+        InputFlow flow = flows.getFlow(caller.getFlowIndex());
+        return flow.hasBurst()
+                && flow.getUnfinishedCount() / callOverloadFactor > recordLimit
+                && (!marks.hasLimit(getFlowId(caller)) || getCommittedCount(caller.getFlowIndex()) > 0);
+    }
+
+    private long getCommittedCount(int flowIndex) {
+        return finishedCountsByEpoch.firstEntry().getValue()[flowIndex];
+    }
+
     private void addMark(Invocation invocation, long recordLimit) {
         if (invocation.getPartition() >= 0) {
             marks.addMark(
@@ -195,8 +241,7 @@ final class OverloadDetector {
     /** A timer and its output have no offset. Their position is the number of records that the rollback repeats. */
     private void addLimit(Invocation invocation, long recordLimit) {
         int flowIndex = invocation.getFlowIndex();
-        long uncommittedCount = flows.getFlow(flowIndex).getFinishedCount()
-                - finishedCountsByEpoch.firstEntry().getValue()[flowIndex];
+        long uncommittedCount = flows.getFlow(flowIndex).getFinishedCount() - getCommittedCount(flowIndex);
         long replayCount = invocation.getPartition() < 0 ? Math.min(MAX_REPLAY_COUNT, uncommittedCount + 1) : 0;
         marks.addLimit(getFlowId(invocation), recordLimit, taskIndex, replayCount);
     }
