@@ -35,7 +35,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SkipScenarioTest {
-    private static final class Echo implements KeyedFunction<String, Event, String> {
+    private boolean hasOutage = true;
+
+    private final class Echo implements KeyedFunction<String, Event, String> {
         @Override
         public List<State<?>> getStates() {
             return List.of();
@@ -48,6 +50,12 @@ class SkipScenarioTest {
                     case "fatal" -> throw new ConnectorException("Injected");
                     case "exception" -> throw new ArithmeticException("Injected");
                     case "chained exception" -> context.emit("exception");
+                    case "outage" -> {
+                        if (hasOutage) {
+                            throw new IllegalStateException("Injected");
+                        }
+                        context.emit(event.text());
+                    }
                     default -> context.emit(event.text());
                 }
             };
@@ -90,6 +98,29 @@ class SkipScenarioTest {
         assertThat(cluster.getJobRecord().lifecycle().failure().formatSkipCommand())
                 .isEqualTo("keylane skip input 0 2");
         assertThat(skipRecord("input", 1)).isCompletedExceptionally();
+
+        assertThat(skipRecord("input", 2)).isCompleted();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.getOutputs()).containsExactly("first", "before", "after");
+    }
+
+    @Test
+    void refusesOrderedRecordThatWasAppliedAfterItsFailure() {
+        cluster = new CustomJobCluster(new Echo(), 2, StorageSettings.DEFAULT);
+        failAfterOrdering("outage");
+        hasOutage = false;
+        cluster.runUntil(() -> cluster.getOutputs().contains("outage"));
+
+        assertThatThrownBy(skipRecord("input", 2)::join).hasMessageContaining("has not failed again");
+        assertThat(cluster.getJobRecord().skippedRecords()).isEmpty();
+    }
+
+    @Test
+    void skipsOrderedRecordDuringAttemptThatRepeatsItsFailure() {
+        cluster = new CustomJobCluster(new Echo(), 2, StorageSettings.DEFAULT);
+        failAfterOrdering("exception");
+        cluster.runUntil(() -> cluster.getJobRecord().lifecycle().isActive());
 
         assertThat(skipRecord("input", 2)).isCompleted();
         cluster.simulation.runFor(Duration.ofSeconds(20));

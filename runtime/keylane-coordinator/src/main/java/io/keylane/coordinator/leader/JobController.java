@@ -62,7 +62,7 @@ final class JobController {
     final PinLeases pins;
     final CheckpointInterval interval;
     final EditScheduler edits;
-    final SkipRequests skips = new SkipRequests();
+    final SkipRequests skips;
     final JobBackups backups;
     final ShardMonitor shards;
     final IncidentRecorder incidents;
@@ -103,6 +103,7 @@ final class JobController {
         this.backups = new JobBackups(context, storage);
         this.shards = new ShardMonitor(context, storage);
         this.incidents = new IncidentRecorder(context);
+        this.skips = new SkipRequests(context);
         this.messenger = new WorkerMessenger(context, workers);
         this.placements = new PlacementScheduler(context, storage);
         this.edits = new EditScheduler(context, storage, jobName);

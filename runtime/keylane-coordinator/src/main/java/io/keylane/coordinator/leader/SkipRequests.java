@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.api.temporal.OrderingFunction;
+import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
@@ -8,6 +9,7 @@ import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.OperatorTiming;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,13 +23,22 @@ final class SkipRequests {
     /** Each assignment and snapshot lists all of them. */
     private static final int MAX_SKIPPED_COUNT = 1000;
 
-    private record Request(SkippedRecord record, String logVersion, CompletableFuture<SkippedRecord> response) {}
+    /** How long a request waits for an ordered record to fail again. It is below the timeout of the command's request. */
+    private static final Duration REPEATED_FAILURE_TIMEOUT = Duration.ofSeconds(5);
 
+    private record Request(
+            SkippedRecord record, String logVersion, long startNanos, CompletableFuture<SkippedRecord> response) {}
+
+    private final LeaderContext context;
     private final List<Request> requests = new ArrayList<>();
+
+    SkipRequests(LeaderContext context) {
+        this.context = context;
+    }
 
     /** See {@link Leader#skipRecord(String, String, int, long, String)} for {@code logVersion}. */
     CompletableFuture<SkippedRecord> addRequest(SkippedRecord record, String logVersion) {
-        var request = new Request(record, logVersion, new CompletableFuture<>());
+        var request = new Request(record, logVersion, context.clock.getNanos(), new CompletableFuture<>());
         requests.add(request);
         return request.response();
     }
@@ -40,7 +51,7 @@ final class SkipRequests {
                     .filter(skipped ->
                             skipped.describeLocation().equals(request.record().describeLocation()))
                     .forEach(request.response()::complete);
-            String refusal = awaitsReplay(job, request) ? null : findRefusal(job, request);
+            String refusal = awaitsFailure(job, request) ? null : findRefusal(job, request);
             if (refusal != null) {
                 request.response()
                         .completeExceptionally(new IllegalArgumentException(
@@ -49,7 +60,7 @@ final class SkipRequests {
         }
         requests.removeIf(request -> request.response().isDone());
         return requests.stream()
-                .filter(request -> !awaitsReplay(job, request))
+                .filter(request -> !awaitsFailure(job, request))
                 .findFirst()
                 .map(request -> new Change.SkipRecord(request.record()))
                 .orElse(null);
@@ -64,7 +75,9 @@ final class SkipRequests {
         List<SourcePosition> positions = job.recoveryPoint().positions();
         SourcePosition position =
                 positions.stream().filter(record::isInPartition).findFirst().orElse(null);
-        if (position == null && !hasFailedAfterOrdering(job, record)) {
+        if (mayHavePassedOrderedRecord(job, request)) {
+            return "it has not failed again, so the job may have applied it. Repeat the command if it does";
+        } else if (position == null && !hasFailedAfterOrdering(job, record)) {
             return "the job's sources and their partition counts are "
                     + positions.stream()
                             .collect(
@@ -85,15 +98,13 @@ final class SkipRequests {
 
     /** A record may wait in the exchange log or in an ordering, although the checkpoint covers its offset. */
     private static boolean isUnapplied(JobRecord job, Request request) {
-        LogReplay replay = job.recoveryPoint().findPendingReplay();
-        Failure failure = findFailureOf(job, request.record());
-        if (hasFailedAfterOrdering(job, request.record())) {
+        if (hasFailedAfterOrdering(job, request.record()) || isInCurrentLog(job, request)) {
             return true;
         }
         // The last failure outlives its attempt, but a halted attempt has committed nothing since.
-        return replay != null
-                && (request.logVersion().equals(replay.computeVersion())
-                        || (failure != null && !job.lifecycle().isActive()));
+        return job.recoveryPoint().findPendingReplay() != null
+                && findFailureOf(job, request.record()) != null
+                && !job.lifecycle().isActive();
     }
 
     /** Such a record has no position if other input has replaced its source. */
@@ -102,8 +113,26 @@ final class SkipRequests {
         return failure != null && followsOrdering(job, failure.operator());
     }
 
-    /** Returns whether the running replay is about to show whether the record fails again. */
-    private static boolean awaitsReplay(JobRecord job, Request request) {
+    /** The last failure outlives its attempt, so only a halt shows that an ordering still stores the record. */
+    private static boolean mayHavePassedOrderedRecord(JobRecord job, Request request) {
+        return job.lifecycle().isActive()
+                && hasFailedAfterOrdering(job, request.record())
+                && !isInCurrentLog(job, request)
+                && job.recoveryPoint().positions().stream()
+                        .filter(request.record()::isInPartition)
+                        .allMatch(request.record()::isCoveredBy);
+    }
+
+    private static boolean isInCurrentLog(JobRecord job, Request request) {
+        LogReplay replay = job.recoveryPoint().findPendingReplay();
+        return replay != null && request.logVersion().equals(replay.computeVersion());
+    }
+
+    /** Returns whether the running attempt is about to show whether the record fails again. */
+    private boolean awaitsFailure(JobRecord job, Request request) {
+        if (mayHavePassedOrderedRecord(job, request)) {
+            return !context.clock.hasElapsed(request.startNanos(), REPEATED_FAILURE_TIMEOUT);
+        }
         return request.logVersion().isEmpty()
                 && job.lifecycle().isActive()
                 && job.isReplaying()
