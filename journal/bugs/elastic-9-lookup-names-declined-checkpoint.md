@@ -6,8 +6,6 @@
 
 **Fix.** Each notice has the history's identifier of its commits, such as `1-250.317`. A result names that of the newest notice with its shard's epoch, and `min_checkpoint` compares identifiers. So one minimum now serves all keys.
 
-**Left.** The steps of a replay are commits that the history does not list.
-
 **Tests.** `ElasticScenarioTest.namesListedCheckpointInEachLookupWhileWorkerIsPaused`. The checkers of the benchmarks and of `tests/repro/core` read the suffix, and the former now bounds a result by its own checkpoint's offsets.
 The planted bug that ignores a floor also removes the client's new comparison, which would otherwise mask it.
 

@@ -93,7 +93,7 @@ function renderJobTables({ status, checkpoints }) {
       Identifier: (checkpoint) => checkpoint.identifier,
       Time: (checkpoint) => formatTime(checkpoint.completion_epoch_millis),
       ms: (checkpoint) => checkpoint.duration_millis,
-      Outcome: (checkpoint) => createSentence(checkpoint.decline_reason || "completed"),
+      Outcome: (checkpoint) => createSentence(checkpoint.decline_reason || checkpoint.outcome.toLowerCase()),
     },
     (checkpoint) => checkpoint.outcome === "DECLINED",
   );

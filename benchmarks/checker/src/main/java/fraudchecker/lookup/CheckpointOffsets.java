@@ -57,7 +57,8 @@ public final class CheckpointOffsets {
             return new Bounds(min, min);
         }
         var listed = allOffsets.floorEntry(position);
-        // The unlisted commits of a replay follow an unaligned checkpoint of an earlier attempt, and read no input.
+        // The commits of a replay are not COMPLETED. They follow an unaligned checkpoint of an earlier attempt, and
+        // read no input.
         return listed == null
                         || alignedOffsets.containsKey(listed.getKey())
                         || (!listed.getKey().equals(position) && listed.getKey().attempt() == position.attempt())

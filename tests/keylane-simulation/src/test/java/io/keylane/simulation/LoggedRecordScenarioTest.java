@@ -422,6 +422,29 @@ class LoggedRecordScenarioTest {
     @Test
     void failsToLookUpEffectOfLoggedRecord() {
         crashWithLoggedRecord();
+        String lastText = Serializers.STRING.fromBytes(lookUpKey().findValue(0));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(lastText).isEqualTo("logged"));
+    }
+
+    @Test
+    void listsReplayStepThatLookupNames() {
+        logPoisonRecord();
+
+        String identifier = lookUpKey().getPosition().toString();
+
+        assertThat(cluster.getLeader().listCheckpoints(null, null, 1000).checkpoints())
+                .filteredOn(summary -> summary.identifier().equals(identifier))
+                .singleElement()
+                .satisfies(summary -> {
+                    assertThat(summary.outcome()).hasToString("REPLAYED");
+                    assertThat(summary.isUnaligned()).isTrue();
+                    assertThat(summary.sourceOffsets().get(0).offset()).isEqualTo(4);
+                });
+    }
+
+    private KeyState lookUpKey() {
         LookupClient client = LookupClient.startClient(
                 cluster.simulation.startNode("reader"),
                 CustomJobCluster.COORDINATORS,
@@ -436,10 +459,7 @@ class LoggedRecordScenarioTest {
                 new StateSelection(new int[] {stateId}, new int[0], 1, new byte[0]),
                 List.of(client.getLatestView().getPosition())));
         cluster.runUntil(states::isDone);
-        String lastText = Serializers.STRING.fromBytes(states.join().get(0).findValue(0));
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(lastText).isEqualTo("logged"));
+        return states.join().get(0);
     }
 
     /** Has the short format of its delegate, as a JSON class with another time zone has. */

@@ -11,7 +11,7 @@ import java.util.List;
  * @param triggerEpochMillis the leader's wall-clock time at the trigger; a lower bound if a former leader triggered it
  * @param completionEpochMillis for a completed checkpoint, the leader's wall-clock time when it proposed the commit,
  *     which precedes all visible output of the checkpoint; otherwise the time of the outcome
- * @param sourceOffsets the next offset of each partition; empty unless the outcome is COMPLETED
+ * @param sourceOffsets the next offset of each partition; empty if the outcome is DECLINED
  * @param declineReason empty unless the outcome is DECLINED
  * @param isUnaligned whether the state may lack records before {@code sourceOffsets}, which wait in the exchange log
  */
@@ -31,7 +31,9 @@ public record CheckpointSummary(
     public enum Outcome {
         COMPLETED,
         /** It timed out, or its attempt ended. A later completed checkpoint of the same attempt covers it. */
-        DECLINED
+        DECLINED,
+        /** A commit of logged records. It reads no input, so it has the offsets of the last completed checkpoint, and no epoch number of its own. */
+        REPLAYED
     }
 
     /** The next offset to read in one partition. */

@@ -27,6 +27,7 @@ final class Responses {
                 switch (checkpoint.outcome()) {
                     case COMPLETED -> CheckpointSummary.Outcome.COMPLETED;
                     case DECLINED -> CheckpointSummary.Outcome.DECLINED;
+                    case REPLAYED -> CheckpointSummary.Outcome.REPLAYED;
                 },
                 checkpoint.durationMillis(),
                 checkpoint.triggerEpochMillis(),

@@ -65,10 +65,10 @@ public final class CheckpointHistory {
         if (!(update instanceof Change.StartAttempt start && start.attempt().isContinuation())) {
             update.declined().forEach(this::addSummary);
         }
-        if (update instanceof CompleteCheckpoint completion && !completion.isReplayStep()) {
+        if (update instanceof CompleteCheckpoint completion) {
             addSummary(summarizeCompletion(
                     completion,
-                    updated.recoveryPoint().epochOffset(),
+                    updated.recoveryPoint(),
                     completion.checkpoint().equals(previous.getCompleted()),
                     updated.attempt().getContinuedAttempt()));
         }
@@ -88,19 +88,27 @@ public final class CheckpointHistory {
     void addSummary(StoredCheckpoint summary) {
         summaries.add(summary.withSourceOffsets(new PackedOffsets(PackedOffsets.packOffsets(summary.sourceOffsets()))));
         offsetCount += summary.sourceOffsets().size();
-        while (summaries.size() > MAX_CHECKPOINT_COUNT || offsetCount > MAX_OFFSET_COUNT) {
-            offsetCount -= summaries.remove().sourceOffsets().size();
+        // The steps of a long replay must not displace the checkpoint that the status shows.
+        StoredCheckpoint kept = findLastCompleted();
+        for (Iterator<StoredCheckpoint> iterator = summaries.iterator();
+                iterator.hasNext() && (summaries.size() > MAX_CHECKPOINT_COUNT || offsetCount > MAX_OFFSET_COUNT); ) {
+            StoredCheckpoint oldest = iterator.next();
+            if (kept == null || !oldest.getPosition().equals(kept.getPosition())) {
+                iterator.remove();
+                offsetCount -= oldest.sourceOffsets().size();
+            }
         }
     }
 
     private static StoredCheckpoint summarizeCompletion(
-            CompleteCheckpoint completion, long epochOffset, boolean isPartial, int continuedAttempt) {
+            CompleteCheckpoint completion, RecoveryPoint point, boolean isPartial, int continuedAttempt) {
+        long epochOffset = point.epochOffset();
         CheckpointId checkpoint = completion.checkpoint();
         return new StoredCheckpoint(
                 new HistoryPosition(checkpoint, isPartial ? checkpoint.epoch() + epochOffset : 0).toString(),
                 checkpoint.attempt(),
                 checkpoint.epoch(),
-                Outcome.COMPLETED,
+                completion.isReplayStep() ? Outcome.REPLAYED : Outcome.COMPLETED,
                 completion.durationMillis(),
                 completion.triggerEpochMillis(),
                 completion.completionEpochMillis(),
@@ -110,7 +118,7 @@ public final class CheckpointHistory {
                 "",
                 epochOffset,
                 isPartial,
-                !completion.workerEpochs().isEmpty(),
+                point.findLoggedVector() != null,
                 continuedAttempt);
     }
 }

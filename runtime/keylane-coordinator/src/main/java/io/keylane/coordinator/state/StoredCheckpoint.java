@@ -50,7 +50,9 @@ public record StoredCheckpoint(
     public enum Outcome {
         COMPLETED,
 
-        DECLINED
+        DECLINED,
+
+        REPLAYED
     }
 
     /** The next offset to read in one partition. */

@@ -132,6 +132,18 @@ final class ClusterStateTest {
     }
 
     @Test
+    void keepsLastCompletedCheckpointThroughLongReplay() {
+        applyChange(createCompletion(1, 1, 1, 0));
+
+        fillHistory(epoch -> new StoredCheckpoint(
+                "2-" + epoch, 2, epoch, Outcome.REPLAYED, 0, 0, 0, List.of(), "", 0, false, true, 0));
+
+        assertThat(state.getHistory("job").listCheckpoints(null, Integer.MAX_VALUE))
+                .hasSize(CheckpointHistory.MAX_CHECKPOINT_COUNT)
+                .startsWith(state.getHistory("job").findLastCompleted());
+    }
+
+    @Test
     void restoresBoundedIncidentsFromSnapshot() {
         for (int index = 0; index < 200; index++) {
             applyChange(new Change.RecordIncident(

@@ -49,7 +49,9 @@ public final class CheckpointLedger {
     }
 
     public synchronized int getDeclinedCount() {
-        return outcomes.size() - completed.size();
+        return (int) outcomes.stream()
+                .filter(summary -> summary.outcome() == Outcome.DECLINED)
+                .count();
     }
 
     /** Checks that no checkpoint was triggered and completed within an interval in which shards had no quorum. */

@@ -1,0 +1,19 @@
+# replay-2: commands refuse a crashed job of 0.4.0 that has an ordering (open)
+
+**Found by** a model that tested the fix of elastic-3.
+
+**Steps.** Run an elastic job with `matchPattern` and `joinWithin` on 0.4.0, and kill all nodes under load. With the same classes, `state get` of 0.5.0 exits with 1: "The job's code or arguments differ from those of its last workers".
+A job with only `process` works. Workers of 0.5.0 replay both jobs exactly, and commands work from then on.
+
+**Cause.** The graph fingerprint hashes the code together with all state schemas. This release has changed `ordering-sequence` and a join's extents, and has added a pattern's `tested-records`. By the code, the new text of a broadcast identity has the same effect.
+
+**Harm.** The refusal changes nothing. But a job whose input was also replaced starts no attempt, so it cannot be exported (elastic-2).
+
+| Rejected | Fault |
+|---|---|
+| Comparing only the graph's shape for a log of 0.4.0 | Other code could replay the log, which is elastic-3. |
+| Hashing the stored schemas instead of the declared ones | The hash depends on the order of declaration, which the catalog loses in an upgrade. |
+
+Not tried: a second fingerprint in each registration, with the schemas that the built-in operators of 0.4.0 had.
+
+**Test.** `ReleasedFingerprintTest.failsToKeepFingerprintOfUnchangedOrdering`.
