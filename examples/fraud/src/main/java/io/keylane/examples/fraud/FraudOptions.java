@@ -22,16 +22,16 @@ public final class FraudOptions {
     @Option(names = "--topic-prefix", paramLabel = "TEXT")
     String topicPrefix = "";
 
-    @Option(names = "--max-out-of-orderness-ms", paramLabel = "N")
+    @Option(names = "--max-out-of-orderness-ms", paramLabel = "MILLIS")
     long maxOutOfOrdernessMillis = 2_000;
 
-    @Option(names = "--hold-timeout-ms", paramLabel = "N")
+    @Option(names = "--hold-timeout-ms", paramLabel = "MILLIS")
     long holdTimeoutMillis = 604_800_000;
 
-    @Option(names = "--window-ms", paramLabel = "N")
+    @Option(names = "--window-ms", paramLabel = "MILLIS")
     long windowMillis = 60_000;
 
-    @Option(names = "--retention-ms", paramLabel = "N")
+    @Option(names = "--retention-ms", paramLabel = "MILLIS")
     long retentionMillis = 10_368_000_000L;
 
     @Option(names = "--kafka-property", paramLabel = "NAME=VALUE")

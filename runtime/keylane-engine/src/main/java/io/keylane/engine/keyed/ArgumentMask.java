@@ -23,6 +23,8 @@ public final class ArgumentMask {
     private static final Pattern PART_SEPARATOR = Pattern.compile("[\\s=:,;@/?&'\"]+");
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
     private static final String HIDDEN_TEXT = "<hidden>";
+    private static final Pattern REPEATED_HIDDEN_TEXT =
+            Pattern.compile(HIDDEN_TEXT + "[^\\p{L}\\p{N}\\n]*?(?=" + HIDDEN_TEXT + ")");
     private static final String PLACEHOLDER = "<argument \\d+>";
     private static final String WORD_BOUNDARY = "(?:(?<![\\p{L}\\p{N}])|(?![\\p{L}\\p{N}]))";
     private static final String DELIMITER = "[^\\p{L}\\p{N}]{1,4}";
@@ -75,32 +77,41 @@ public final class ArgumentMask {
         if (arguments.isEmpty() || RedactedException.isThrownByKeylane(exception)) {
             return maskValues(message);
         }
-        Set<String> knownTexts = CodeLiterals.collectLiterals(exception, jobLoader);
-        knownTexts.removeIf(literal -> literal.length() <= 1);
-        knownTexts.add("Caused by");
+        Set<String> literals = CodeLiterals.collectLiterals(exception, jobLoader);
+        // Single characters could spell an argument.
+        literals.removeIf(literal -> literal.length() <= 1);
+        literals.addAll(List.of("Caused by", "0", "1", String.valueOf(arguments.size())));
+        BitSet isKnown = new BitSet();
+        literals.forEach(literal -> markOccurrences(message, literal, true, isKnown));
         for (String argument : arguments) {
             String value = parseValue(argument);
-            knownTexts.add(value);
-            knownTexts.add(
-                    argument.substring(0, argument.length() - value.length()).replace("=", ""));
+            String optionName = argument.substring(0, argument.length() - value.length());
+            markOccurrences(message, value, false, isKnown);
+            markOccurrences(message, optionName.replace("=", ""), false, isKnown);
         }
-        knownTexts.remove("");
-        return maskValues(hideOtherWords(message, knownTexts));
+        String masked =
+                WORD.matcher(message).replaceAll(word -> isKnown.get(word.start()) ? word.group() : HIDDEN_TEXT);
+        return maskValues(REPEATED_HIDDEN_TEXT.matcher(masked).replaceAll(""));
     }
 
-    /** Replaces each sequence of words that no occurrence of {@code knownTexts} covers whole. */
-    private static String hideOtherWords(String message, Set<String> knownTexts) {
-        BitSet isKnown = new BitSet();
-        for (String text : knownTexts) {
-            for (int start = message.indexOf(text); start >= 0; start = message.indexOf(text, start + 1)) {
-                if (!splitsWord(message, start) && !splitsWord(message, start + text.length())) {
-                    isKnown.set(start, start + text.length());
-                }
+    /** Marks the whole words of each occurrence of {@code text}. One that begins or ends within a word needs {@code acceptsAffix}. */
+    private static void markOccurrences(String message, String text, boolean acceptsAffix, BitSet isKnown) {
+        if (text.isEmpty()) {
+            return;
+        }
+        for (int index = message.indexOf(text); index >= 0; index = message.indexOf(text, index + 1)) {
+            int start = index;
+            int end = index + text.length();
+            while (start < end && splitsWord(message, start)) {
+                start++;
+            }
+            while (start < end && splitsWord(message, end)) {
+                end--;
+            }
+            if (acceptsAffix || end - start == text.length()) {
+                isKnown.set(start, end);
             }
         }
-        return WORD.matcher(message)
-                .replaceAll(word -> isKnown.get(word.start()) ? word.group() : HIDDEN_TEXT)
-                .replaceAll(HIDDEN_TEXT + "([^\\p{L}\\p{N}\\n]*?" + HIDDEN_TEXT + ")+", HIDDEN_TEXT);
     }
 
     private static boolean splitsWord(String text, int index) {

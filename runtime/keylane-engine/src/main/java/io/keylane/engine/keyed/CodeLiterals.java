@@ -17,6 +17,7 @@ final class CodeLiterals {
     private static final Pattern PLACEHOLDER = Pattern.compile("[\\x01\\x02]|%[\\d$,.+#(-]*[a-zA-Z]|\\{\\d*}");
 
     private static final int UTF8_TAG = 1;
+    private static final int INTEGER_TAG = 3;
     private static final int LONG_TAG = 5;
     private static final int DOUBLE_TAG = 6;
 
@@ -56,10 +57,12 @@ final class CodeLiterals {
                         .splitAsStream(classFile.readUTF())
                         .map(String::strip)
                         .forEach(literals::add);
+            } else if (tag == INTEGER_TAG || tag == LONG_TAG) {
+                literals.add(String.valueOf(tag == LONG_TAG ? classFile.readLong() : classFile.readInt()));
             } else {
                 classFile.skipNBytes(CONSTANT_BYTES[tag]);
-                slot += tag == LONG_TAG || tag == DOUBLE_TAG ? 1 : 0;
             }
+            slot += tag == LONG_TAG || tag == DOUBLE_TAG ? 1 : 0;
         }
     }
 }

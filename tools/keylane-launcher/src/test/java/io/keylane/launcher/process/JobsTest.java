@@ -91,6 +91,7 @@ class JobsTest {
             --enum    | No enum constant <hidden>
             --base64  | The key <hidden>= has expired
             --bytes   | The bytes [<hidden>] are no key
+            --list    | The keys [<hidden>] are unknown
             --cause   | Caused by: java.lang.NumberFormatException: For input string: "<hidden>"
             """)
     void hidesTransformedArguments(String option, String expectedText) {
@@ -98,6 +99,26 @@ class JobsTest {
                 .hasMessageContaining(expectedText)
                 .message()
                 .doesNotContainIgnoringCase("4e7ab");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            --plural | Unrecognized <hidden>: <argument 2>
+            --range  | The size must be from 1 to 9000000000
+            --count  | Expected 3 arguments, but got 2
+            """)
+    void showsTextThatNoArgumentDetermines(String option, String expectedText) {
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of(option, "s3cret"), List.of(), false))
+                .hasMessageEndingWith(expectedText);
+    }
+
+    @Test
+    void hidesInnerWordsOfExtendedArgument() {
+        // The constants of this class are among those of the stack trace.
+        String secret = "q".repeat(4) + "-" + "z".repeat(4) + "-" + "j".repeat(4);
+
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of("--affix", secret), List.of(), false))
+                .hasMessageEndingWith("header <hidden> is invalid");
     }
 
     @Test
@@ -156,6 +177,15 @@ class JobsTest {
                                         + java.util.Base64.getEncoder().encodeToString(arguments.get(1).getBytes()) + " has expired");
                                 case "--bytes" -> throw new IllegalArgumentException(
                                         "The bytes " + java.util.Arrays.toString(arguments.get(1).getBytes()) + " are no key");
+                                case "--affix" -> throw new IllegalArgumentException(
+                                        "The header x" + arguments.get(1) + "x is invalid");
+                                case "--list" -> throw new IllegalArgumentException(
+                                        "The keys " + java.util.Collections.nCopies(100_000, arguments.get(1).substring(1)) + " are unknown");
+                                case "--plural" -> throw new IllegalArgumentException(
+                                        "Unrecognized tenant".concat("s: ") + arguments.get(1));
+                                case "--range" -> throw new IllegalArgumentException(
+                                        "The size must be from %%d to %%d".formatted(1, 9_000_000_000L));
+                                case "--count" -> throw new IllegalArgumentException("Expected 3 arguments, but got " + arguments.size());
                                 case "--cause" -> {
                                     try { Long.parseLong(arguments.get(1).substring(1)); }
                                     catch (RuntimeException cause) { throw new IllegalStateException("Cannot parse", cause); }
