@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds nodes to a running local cluster, and removes them. */
 public final class ClusterResizer {
-    /** Longer than a worker waits for its handover. */
-    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(25);
-
     private static final Set<String> DERIVED_SETTING_NAMES = Set.of(
             "cluster.coordinators",
             "cluster.security-directory",
@@ -165,7 +161,7 @@ public final class ClusterResizer {
     private List<LocalNode> endAndDeleteNode(String nodeName) {
         ProcessIdentity process = cluster.readManifest().findNode(nodeName).toProcess();
         process.requestExit();
-        process.waitForExit(EXIT_TIMEOUT);
+        process.waitForExit(NodeLauncher.WORKER_EXIT_TIMEOUT);
         return directory.runLocked(() -> {
             ClusterManifest current = directory.readManifest();
             // "cluster start-node" may have started another process meanwhile.

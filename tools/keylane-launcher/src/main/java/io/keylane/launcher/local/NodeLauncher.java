@@ -23,6 +23,10 @@ import java.util.function.Consumer;
 /** Creates and ends node processes. Each process that it creates is recorded in {@code cluster.json} or killed. */
 final class NodeLauncher {
     static final Duration GRACEFUL_EXIT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Longer than a worker waits for its handover and for the closing of its functions. */
+    static final Duration WORKER_EXIT_TIMEOUT = Duration.ofSeconds(25);
+
     private static final Duration FORCED_EXIT_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_STARTING_NODE_COUNT = 12;
 
@@ -102,6 +106,9 @@ final class NodeLauncher {
         nodes.forEach(node -> node.toProcess().requestExit());
         Polling.waitUntil(GRACEFUL_EXIT_TIMEOUT, () -> nodes.stream()
                 .noneMatch(node -> node.toProcess().isAlive()));
+        Polling.waitUntil(WORKER_EXIT_TIMEOUT.minus(GRACEFUL_EXIT_TIMEOUT), () -> nodes.stream()
+                .noneMatch(
+                        node -> node.role() == Role.WORKER && node.toProcess().isAlive()));
         return killNodes(nodes);
     }
 

@@ -85,6 +85,19 @@ class LocalClusterTest {
     }
 
     @Test
+    void waitsForWorkerThatClosesItsFunctions() throws Exception {
+        String script = "trap 'sleep %d; exit 0' TERM; echo; while true; do sleep 0.1; done"
+                .formatted(NodeLauncher.GRACEFUL_EXIT_TIMEOUT.toSeconds() + 1);
+        Process worker = new ProcessBuilder("sh", "-c", script).start();
+        registerProcess(worker, "worker-0");
+        assertThat(worker.getInputStream().read()).isEqualTo('\n');
+
+        NodeLauncher.endNodes(directory.readManifest().findLiveNodes());
+
+        assertThat(worker.waitFor()).isZero();
+    }
+
+    @Test
     void endsProcessThatStartsWhileItsNodeIsRemoved() throws IOException {
         ProcessIdentity first = startProcess("worker-1");
         List<CompletableFuture<Void>> removals = new ArrayList<>();
@@ -322,7 +335,10 @@ class LocalClusterTest {
     }
 
     private ProcessIdentity startProcess(String... nodeNames) throws IOException {
-        Process process = new ProcessBuilder("sleep", "120").start();
+        return registerProcess(new ProcessBuilder("sleep", "120").start(), nodeNames);
+    }
+
+    private ProcessIdentity registerProcess(Process process, String... nodeNames) throws IOException {
         processes.add(process);
         ProcessIdentity identity = ProcessIdentity.identifyProcess(process.pid());
         for (String name : nodeNames) {
