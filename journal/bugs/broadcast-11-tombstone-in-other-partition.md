@@ -26,3 +26,5 @@ The expected failure `findsKeyThatHasMovedAndReturned` is deleted, because it de
 **Tests.** `BroadcastScenarioTest.refusesValueWhoseTombstoneAnotherPartitionMayHaveRemoved`, `KeyPlacementCheckTest`.
 
 **Cost.** A worker that loads a grown, compacted topic refuses all keys from before the addition that precede a removal in another partition, also those that did not move. With a custom partitioner, that applies to all keys.
+
+A second model checked the argument, and it holds for a job that did not run while the tombstone existed. Stored deletions would protect only other jobs, so the assumption would stay.

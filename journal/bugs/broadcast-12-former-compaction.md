@@ -23,3 +23,5 @@ The expected failure `refusesRemovedVersionBeforeOldRecord` is replaced by `read
 **Tests.** `BroadcastScenarioTest.refusesVersionThatFormerSettingsHaveRemoved`; `CompactedTopicTest`, with the real cleaner.
 
 **Cost.** On such a topic, a replay can be refused for a new key (rules-1). A broker that keeps no batch at the end of a cleaned range can make a correct topic look like one.
+
+A second model checked the argument, and found no gap. The assumption now also names the interrupted round of rules-1, whose log equals that of a raised lag.

@@ -42,4 +42,7 @@ A state without any line counts as expired up to the watermark. The import reads
 - An export of 0.4.0 after a longer window, before that has filled. Its entries and expiry times equal those of a job that always had the long window, and whose input began at the oldest entry.
   "Incomplete" would be wrong for each such younger job, for up to a whole window.
 
+A second model checked both arguments. The first holds. The second does not: the guide permits "incomplete" wherever a state may lack a record, and this fix already accepts that for one window.
+So that case is open as [rolling-1](rolling-1-export-before-window-filled.md).
+
 For the input of 0.4.0, which stored no read times, the estimate from watermarks remains.

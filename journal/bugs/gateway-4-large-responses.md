@@ -13,3 +13,5 @@ The first 16 KiB of each request are exempt from the budget, so that a client wh
 The status `TOO_LARGE` of storage nodes no longer exists, so `refusesLargeValueOnlyIfItIsLive` replaces its case in `translatesRefusalOfStorageNode`.
 
 **Cost.** Responses above the documented limit, which 0.4.0 returned, get 422. The store counts an entry that a page drops as read.
+
+A second model judged the replacement as strict as before: it requires the same status and text for a live value, and `LookupTest` covers the node's part. The other changes of `GatewayHttpTest` only adapt constructors and move a constant.

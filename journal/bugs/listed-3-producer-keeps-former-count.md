@@ -25,3 +25,5 @@ Considered, and not built:
 **Test.** `PartitionAdditionTest.findsRecordsWithFormerCountBeyondBoundary`, `reportsProducerWithFormerCountWhileItWrites`; `AlignmentTest.mergesBeyondBoundaryUntilMergeFinishesIfProducerHasKeptFormerCount`, `startsMergeOnceWorkerFindsProducerWithFormerCount`.
 
 **Cost.** Three samples of up to 500 records per partition and boundary at each worker's start, and on one worker every 10 s for 5.5 minutes. A partitioner that moves keys by itself can cause a needless merge.
+
+A second model checked the argument. It holds for the order, so the assumption is needed. With distinct timestamps, a complete scan could still notice more than the sample does.

@@ -32,3 +32,6 @@ and a gateway accepts none for a shard that it knows to be moving.
 **Cost:** without a leader, the keys of moving shards get 503, and all keys do if the gateway has missed a placement. A move can wait one more report of the storage nodes, and does not end while two old replicas reach the workers but not the leader.
 
 Two cases of `ShardMoveTest` ended moves of shards that had lost two replicas, which only their scripted workers permit. They now require that of all other shards, and of these once a second replica returns.
+
+A second model judged both cases as strict as before: a joint checkpoint needs two old replicas, so the former result was unreachable with real workers, and the cases now fix the exact set of unfinished moves.
+With the planner's last resort removed, `restoresLostReplicasOnDecommissionedNodeIfNoOtherCanTakeThem` still fails.

@@ -8,3 +8,5 @@
 the log equals one in which the rule was never deleted, so a starting worker must apply it. Keeping the rule deleted while the tombstone lasts would only delay the second answer, to a time when nothing can be logged.
 
 **Test.** `BroadcastScenarioTest.removesOnlyValueWithKeyBytesOfTombstone` shows the result with compaction.
+
+A second model checked the argument, and found no gap.

@@ -1,6 +1,7 @@
 package io.keylane.transfer.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,6 +16,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.TimeRanges;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.load.ExportFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -107,6 +109,18 @@ class ExportedRollingStatesTest {
 
         assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + "\n" + line)))
                 .isEqualTo(500 - ttlMillis + 1);
+    }
+
+    /** The window grew from 50 to 1000 ms at the watermark of 490, when the records up to 440 had expired. */
+    @KnownIssue("The import takes the present TTL of an export of 0.4.0 for that of all its input.")
+    @Test
+    void failsToMarkInputThatShorterWindowOfEarlierReleaseHasExpired() throws IOException {
+        String line = "{'operator':'op','key':1,'state':'features','value':'AcIDAgE=','expiry':1449}";
+
+        long maxMissedTime = computeMaxMissedTime(importState(exportAsEarlierRelease() + "\n" + line));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(maxMissedTime).isGreaterThanOrEqualTo(440));
     }
 
     @Test
