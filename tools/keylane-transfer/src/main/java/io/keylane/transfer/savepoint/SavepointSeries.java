@@ -131,12 +131,17 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
         return List.of();
     }
 
-    /** Returns the newest first. */
+    /** Returns the newest first. It omits a prefix without objects, which some S3 servers list after the deletion of its savepoint. */
     private List<String> listNames() throws IOException {
-        return parent.listChildNames().stream()
-                .filter(name -> name.matches("\\d{8}T\\d{6}Z" + Pattern.quote(getSuffix())))
-                .sorted(Comparator.reverseOrder())
-                .toList();
+        List<String> names = new ArrayList<>();
+        for (String name : parent.listChildNames()) {
+            if (name.matches("\\d{8}T\\d{6}Z" + Pattern.quote(getSuffix()))
+                    && parent.resolveChild(name).hasFiles()) {
+                names.add(name);
+            }
+        }
+        names.sort(Comparator.reverseOrder());
+        return names;
     }
 
     private String getSuffix() {

@@ -3,6 +3,7 @@ package io.keylane.transfer.savepoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.storage.object.ObjectName;
 import io.keylane.transfer.savepoint.SavepointSeries.Round;
 import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,6 +143,28 @@ class SavepointSeriesTest {
                 .hasMessageContaining("is encrypted");
         series = openSeries(TestSavepoints.INSTANCE_ID, TestSavepoints.createEncryptedAccess(directory, 2));
         assertThat(addSavepoint(NOW, SHARED_RUN).base()).isNull();
+    }
+
+    /** SeaweedFS lists the prefix of a deleted savepoint for some time. */
+    @Test
+    void neitherContinuesNorDeletesListedPrefixWithoutObjects() throws IOException {
+        List<String> emptyNames = List.of(
+                getPath(series.planRound(NOW)).getFileName().toString(),
+                getPath(series.planRound(NOW.plusSeconds(60))).getFileName().toString());
+        var store = new MemoryObjectStore() {
+            @Override
+            public List<String> listDirectories(ObjectName parent) throws IOException {
+                return Stream.concat(super.listDirectories(parent).stream(), emptyNames.stream())
+                        .distinct()
+                        .toList();
+            }
+        };
+        series = new SavepointSeries(store.openStorage("job"), TestSavepoints.INSTANCE_ID);
+
+        Round round = addSavepoint(NOW.plusSeconds(120), SHARED_RUN);
+
+        assertThat(getPath(round).getFileName().toString()).isNotIn(emptyNames);
+        assertThat(listExpired(round, 1)).isEmpty();
     }
 
     private SavepointSeries openSeries(String instanceId, SavepointAccess access) {
