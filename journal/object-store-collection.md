@@ -48,7 +48,7 @@ All three need a fact that a repeated request cannot restore. We had assumed tha
 | **Each attempt opens the upload of its manifest first** | Chosen; `BucketCreation` states the protocol. An attempt counts as ended once the storage nodes lack its pin. |
 
 Only the last was built. Announcements stay: the reads of a collection are no snapshot, so both can miss an object that passes from one savepoint to another.
-Without an announcement, a loss takes two such transfers of one object, each with the deletion of its former holder and each within one of the two reads, while the bucket refuses the collection's write and accepts theirs. A quota refuses all of them.
+Without an announcement, two such transfers lost the object, until [markers](bugs/uploads-1-refused-announcement-loses-run.md) showed them.
 
 A creation, its repetition, an increment, an erasure, deletions and late completions gave the expected results on MinIO 2025-01-20 and SeaweedFS too. Amazon S3 was not tested.
 S3Proxy 4.4.0 does not order an abortion against a completion that has begun, so a creation still checks its runs after the manifest.
@@ -56,7 +56,7 @@ S3Proxy 4.4.0 does not order an abortion against a completion that has begun, so
 `SharedStorePropertyTest` passed 700 seeds; its attempts are wrongly taken for ended or running half of the time. `BucketRaceTest` failed for each of seven planted bugs: no check of the former holder, of `isShareable` or of the open upload;
 no abortion by a deletion; no deletion of ended attempts, or that of running ones; and a required announcement.
 
-## What no client can prevent
+## Servers without conditional deletions
 
 On a server without conditional deletions, a delayed DELETE can remove the manifest of a later savepoint with the same name. The manual promises the key `manifest.json`, and a deletion must remove it.
-Such a server applies that request to whatever has the key, and cannot tell a repetition from the first. A client cannot revoke it either. Only another name avoids it, which a schedule always chooses. This is an assumption in the guarantees; `BucketRaceTest.failsToKeepLaterSavepointWhenUnconditionalDeletionIsRepeated` shows it.
+Such a server applies that request to whatever has the key, and cannot tell a repetition from the first. A client cannot revoke it either. Another name avoids it, which a schedule always chooses. That does not prove that the savepoint must be lost with the key, so it is [a known issue](bugs/uploads-3-delayed-deletion-of-manifest.md).

@@ -201,6 +201,8 @@ final class BucketCreation extends BucketUpdate {
             return Map.of();
         }
         addReferences(describeReferences(names, false));
+        List<String> replacedMarkerNames = pool.getMarkers().writeMarker();
+        tryCleanUp(() -> pool.getMarkers().deleteMarkers(replacedMarkerNames));
         Set<String> sharedNames = new HashSet<>(names);
         sharedNames.retainAll(new HashSet<>(owner.readNames()));
         sharedNames.removeAll(pool.readAnnouncedNames());

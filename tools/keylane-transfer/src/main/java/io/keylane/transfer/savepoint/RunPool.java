@@ -37,14 +37,15 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>So an object that such a command finds unannounced and present remains as long as the references or the manifest do. The announcement
- * matters only if both reads miss an object while it passes from one savepoint to another. That takes a write, so a collection continues
- * without one in a bucket that refuses writes.
+ * matters only if both reads miss an object while it passes from one savepoint to another. If the bucket refuses the announcement, a
+ * collection therefore repeats its second read until the {@link SharingMarkers} show that no object was shared meanwhile.
  */
 record RunPool(ObjectStore store, ObjectName parent) {
     static final String DIRECTORY_NAME = "keylane-runs";
 
     private static final String REFERENCES_PREFIX = "keylane-references-";
     private static final String ANNOUNCEMENTS_PREFIX = "keylane-deletion-";
+    private static final int MAX_SELECTION_COUNT = 10;
 
     /**
      * @param names of objects in the pool, or of the directories to which running and interrupted commands upload
@@ -74,6 +75,10 @@ record RunPool(ObjectStore store, ObjectName parent) {
 
     ObjectName getDirectory() {
         return parent.resolveChild(DIRECTORY_NAME);
+    }
+
+    SharingMarkers getMarkers() {
+        return new SharingMarkers(store, getDirectory());
     }
 
     static boolean isReferencesName(String name) {
@@ -141,7 +146,9 @@ record RunPool(ObjectStore store, ObjectName parent) {
     /** Returns the size of each object by its name in the pool. */
     Map<String, Long> listObjects() throws IOException {
         Map<String, Long> sizesByName = new LinkedHashMap<>(store.listObjects(getDirectory(), ""));
-        sizesByName.keySet().removeIf(name -> name.startsWith(ANNOUNCEMENTS_PREFIX));
+        sizesByName
+                .keySet()
+                .removeIf(name -> name.startsWith(ANNOUNCEMENTS_PREFIX) || SharingMarkers.isMarkerName(name));
         return sizesByName;
     }
 
@@ -150,15 +157,17 @@ record RunPool(ObjectStore store, ObjectName parent) {
                 || !selectGarbage(listObjects().keySet()).isEmpty();
     }
 
-    /** Deletes the objects and unfinished uploads that no savepoint needs, and the announcements of objects that are gone. */
+    /** Deletes the objects and unfinished uploads that no savepoint needs, and the announcements and markers of objects that are gone. */
     void collectGarbage() throws IOException {
         runForEach(findAbandonedUploads(), store::abortUpload);
         Map<ObjectName, List<String>> earlierAnnouncements = readAnnouncements();
+        List<String> markerNames = getMarkers().listNames();
         Set<String> objectNames = listObjects().keySet();
         List<String> candidates = selectGarbage(objectNames);
         if (!candidates.isEmpty()) {
             ObjectName announcement = tryWriteAnnouncement(candidates);
-            List<String> garbage = selectGarbage(candidates);
+            List<String> garbage =
+                    announcement == null ? selectUnannouncedGarbage(candidates) : selectGarbage(candidates);
             runForEach(garbage, name -> store.deleteObject(getDirectory().resolveChild(name)));
             garbage.forEach(objectNames::remove);
             if (announcement != null) {
@@ -170,6 +179,26 @@ record RunPool(ObjectStore store, ObjectName parent) {
                 store.deleteObject(announcement.getKey());
             }
         }
+        if (objectNames.isEmpty()) {
+            getMarkers().deleteMarkers(markerNames);
+        }
+    }
+
+    /**
+     * A command writes its references, then a marker, and then checks that the former holder still exists. So without a new marker, each needed
+     * object has had one holder throughout the reads.
+     */
+    private List<String> selectUnannouncedGarbage(List<String> candidates) throws IOException {
+        for (int selectionCount = 0; selectionCount < MAX_SELECTION_COUNT; selectionCount++) {
+            List<String> markerNames = getMarkers().listNames();
+            List<String> garbage = selectGarbage(candidates);
+            if (markerNames.containsAll(getMarkers().listNames())) {
+                return garbage;
+            }
+        }
+        throw new ObjectStoreException(
+                "Cannot delete the unused runs in %s: the bucket refuses this command's write, and other commands keep sharing runs. Repeat the command"
+                        .formatted(getDirectory()));
     }
 
     /** Returns null if the bucket refuses the write, as one above its quota does. */

@@ -3,6 +3,7 @@ package io.keylane.transfer.savepoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.storage.object.ObjectName;
 import io.keylane.storage.object.ObjectStoreException;
@@ -10,7 +11,9 @@ import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -146,7 +149,7 @@ class BucketRaceTest {
         assertThat(store.objects).isEmpty();
     }
 
-    @KnownIssue("An assumption: without conditional deletions, nothing ties a request to one manifest.")
+    @KnownIssue("uploads-3: without conditional deletions, nothing ties a request to one manifest.")
     @Test
     void failsToKeepLaterSavepointWhenUnconditionalDeletionIsRepeated() throws IOException {
         TestSavepoints.createSavepoint(savepoint, null, RUN);
@@ -198,6 +201,43 @@ class BucketRaceTest {
         assertThat(TestSavepoints.restoreKeys(increment)).containsExactly("kept");
         createClientWithQuota(0).openStorage("job/tuesday").deleteSavepoint();
         assertThat(store.objects).isEmpty();
+    }
+
+    /** Before each of the collection's first reads of a savepoint, an increment replaces the savepoint that has the shared run. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, Integer.MAX_VALUE})
+    void keepsRunThatIncrementsShareDuringCollectionWithoutAnnouncement(int maxIncrementCount) throws IOException {
+        Deque<SavepointStorage> increments = new ArrayDeque<>(List.of(store.openStorage("job/increment-0")));
+        TestSavepoints.createSavepoint(increments.getLast(), null, KEPT_RUN);
+        TestSavepoints.createSavepoint(savepoint, null, RUN);
+        var client = new MemoryObjectStore(store) {
+            @Override
+            void beginRead(ObjectName name) throws IOException {
+                if (name.key().startsWith("job/increment-") && increments.size() <= maxIncrementCount) {
+                    SavepointStorage base = increments.getLast();
+                    increments.add(store.openStorage("job/increment-" + increments.size()));
+                    TestSavepoints.createSavepoint(increments.getLast(), base, KEPT_RUN);
+                    base.deleteSavepoint();
+                }
+            }
+
+            @Override
+            public void writeObject(ObjectName name, List<byte[]> chunks) throws IOException {
+                throw new ObjectStoreException("AccessDenied");
+            }
+        };
+
+        Throwable failure = catchThrowable(client.openStorage("job/monday")::deleteSavepoint);
+
+        assertThat(TestSavepoints.restoreKeys(increments.getLast())).containsExactly("kept");
+        if (maxIncrementCount == Integer.MAX_VALUE) {
+            assertThat(failure).hasMessageContaining("Repeat the command");
+        } else {
+            assertThat(failure).isNull();
+        }
+        assertThat(listRunNames()).hasSize(1);
+        assertThat(((SavepointBucket) savepoint).getPool().getMarkers().listNames())
+                .hasSize(1);
     }
 
     @ParameterizedTest

@@ -246,7 +246,10 @@ class BucketUpdateTest {
         try (Savepoint savepoint = Savepoint.open(storage)) {
             savepoint.verifyBlocks();
         }
-        assertThat(server.listFiles(RunPool.DIRECTORY_NAME)).hasSize(1);
+        assertThat(server.listFiles(RunPool.DIRECTORY_NAME))
+                .filteredOn(
+                        file -> !SharingMarkers.isMarkerName(file.getFileName().toString()))
+                .hasSize(1);
     }
 
     private SavepointManifest createSavepoint(SavepointBucket storage) throws IOException {
