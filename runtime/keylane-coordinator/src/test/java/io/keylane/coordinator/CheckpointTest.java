@@ -1,7 +1,6 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
@@ -15,7 +14,6 @@ import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.Takeover;
-import io.keylane.testsupport.KnownIssue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,35 +84,6 @@ final class CheckpointTest {
             assertThat(cluster.getJob().getCompleted().epoch()).isGreaterThanOrEqualTo(worker.drainedEpoch - 1);
             assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.STALLED);
         }
-    }
-
-    @Test
-    void slowsCheckpointsWhileOutputStaysUnpublished() {
-        workers.forEach(worker -> worker.isPublishing = false);
-        long startEpoch = cluster.getJob().getCompleted().epoch();
-        cluster.runForMillis(1_000_000);
-        long blockedEpoch = cluster.getJob().getCompleted().epoch();
-        assertThat(blockedEpoch - startEpoch).isBetween(4096L, 4200L);
-
-        workers.forEach(worker -> worker.isPublishing = true);
-        cluster.runForMillis(2000);
-
-        assertThat(cluster.getJob().getCompleted().epoch()).isGreaterThan(blockedEpoch + 10);
-    }
-
-    @KnownIssue(
-            "endpoints-9: storage indexes each unpublished epoch, so the slowest destination limits the checkpoints of all.")
-    @Test
-    void failsToKeepIntervalWhileOneDestinationLags() {
-        workers.forEach(worker -> worker.isPublishing = false);
-        cluster.runForMillis(1_000_000);
-        long epoch = cluster.getJob().getCompleted().epoch();
-
-        cluster.runForMillis(2000);
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() ->
-                        assertThat(cluster.getJob().getCompleted().epoch()).isGreaterThan(epoch + 10));
     }
 
     @Test

@@ -239,7 +239,8 @@ final class ScriptedWorker implements MessageHandler {
                 alignments,
                 true,
                 null,
-                null);
+                null,
+                "");
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes one output stream. One thread at a time calls it and methods may block, unless stated. After an exception
- * the engine only closes it. A {@link ConnectorException} stops the job; any other exception restarts it.
+ * the engine only closes it. A {@link ConnectorException} stops the job; any other exception restarts it, or replaces this writer.
  */
 public interface StreamWriter extends AutoCloseable {
     /** Ends the message of an error that reports lost or unverifiable output. */
@@ -28,7 +28,7 @@ public interface StreamWriter extends AutoCloseable {
     /** Declares that the progress that was read is that of a job with other targets, and that this stream has no output yet. */
     default void discardProgress() {}
 
-    /** Stores {@code progress} after all records of earlier attempts, and before the first record of this writer's own. */
+    /** Stores {@code progress} after all records that earlier writers were given, and before the first record of this writer's own. */
     default void startAttempt(byte[] progress) {
         publishRecords(consumer -> {}, progress);
     }

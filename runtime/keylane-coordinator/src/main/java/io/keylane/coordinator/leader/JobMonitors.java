@@ -186,7 +186,9 @@ final class JobMonitors {
                 .filter(session -> session.detector.isAlive())
                 .map(session -> new WorkerObservation(
                         session.getName(),
-                        session.health.connectorOutage,
+                        session.health.connectorOutage.isEmpty()
+                                ? session.health.writerOutage
+                                : session.health.connectorOutage,
                         session.health.report == null ? List.of() : session.health.report.unreachableNodes(),
                         session.isMemberOf(job) ? session.health.findSample() : null,
                         session.exclusion == null ? "" : session.exclusion.description(),

@@ -1,6 +1,7 @@
 package io.keylane.engine.output;
 
 import io.keylane.api.connector.RollingPolicy;
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,19 +14,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the main loop.
  */
-final class DestinationPublisher {
+final class DestinationPublisher implements StreamReopening.Listener {
     /** A publication, and the epoch of its first record. */
     private record Publication(long byteCount, long firstEpoch) {}
 
     private static final int MAX_OVERLAPPING_PUBLICATIONS = 16;
 
-    private final StreamHandle stream;
+    private final EventLoop mainLoop;
     private final StreamProgress startMarker;
     private final PublisherSettings settings;
     private final Runnable onProgress;
-    private final OutputQueue queue;
-    private final DeferredProgress progress;
     private final @Nullable RollingSchedule schedule;
+    private final long maxPublicationBytes;
+    private final UnstoredOutput unstoredOutput;
+
+    /** Null if a writer's failure ends the attempt. */
+    private final StreamReopening.@Nullable Context reopeningContext;
+
+    private StreamHandle stream;
+    private OutputQueue queue;
+    private DeferredProgress progress;
+
+    /** While it is set, {@code stream} is closed, and {@code queue} and {@code progress} do not advance. */
+    private @Nullable StreamReopening reopening;
 
     /** Those that are not yet visible, of which the writer has returned from the first {@code returnedCount}. */
     private final ArrayDeque<Publication> publications = new ArrayDeque<>();
@@ -43,7 +54,10 @@ final class DestinationPublisher {
             StreamProgress startMarker,
             @Nullable RollingPolicy rollingPolicy,
             PublisherSettings settings,
+            StreamReopening.@Nullable Context reopeningContext,
             Runnable onProgress) {
+        this.mainLoop = mainLoop;
+        this.reopeningContext = reopeningContext;
         this.stream = stream;
         this.startMarker = startMarker;
         this.settings = settings;
@@ -53,34 +67,94 @@ final class DestinationPublisher {
         schedule = rollingPolicy == null
                 ? null
                 : new RollingSchedule(mainLoop, rollingPolicy, this::publishCompletedEpochs);
-        long maxBytes = rollingPolicy == null ? settings.maxTransactionBytes() : settings.maxUnpublishedBytes();
-        queue = new OutputQueue(startMarker, () -> Math.min(maxBytes, stream.getMaxPublicationBytes()));
+        maxPublicationBytes = rollingPolicy == null ? settings.maxTransactionBytes() : settings.maxUnpublishedBytes();
+        unstoredOutput = new UnstoredOutput(completedEpoch);
+        queue = new OutputQueue(startMarker, this::getMaxPublicationBytes);
     }
 
     void storeStartMarker(Runnable onStored) {
         stream.startAttempt(startMarker, defersProgress -> {
-            progress.beginPublication();
-            progress.endPublication(defersProgress, false);
+            recordMarker(defersProgress);
             onStored.run();
         });
     }
 
-    void setRunning(boolean isNowRunning) {
-        isRunning = isNowRunning;
-        if (!isRunning && schedule != null) {
-            schedule.cancelTimer();
-        }
+    void start() {
+        isRunning = true;
         publishCompletedEpochs();
     }
 
+    void close() {
+        isRunning = false;
+        stream.close();
+        if (schedule != null) {
+            schedule.cancelTimer();
+        }
+        if (reopening != null) {
+            reopening.close();
+            reopening = null;
+        }
+    }
+
+    /** Starts to replace the writer that has had {@code failure}. Returns false if only a new attempt can. */
+    boolean tryReopenStream(Failure failure) {
+        if (reopening != null) {
+            reopening.handleFailure(failure);
+            return true;
+        }
+        if (reopeningContext == null
+                || failure.isFatal()
+                || !isRunning
+                || isStopping
+                || unstoredOutput.getLastDiscardedEpoch() > progress.getStoredEpoch()) {
+            return false;
+        }
+        close();
+        publications.clear();
+        returnedCount = 0;
+        queue = new OutputQueue(startMarker, this::getMaxPublicationBytes);
+        reopening = new StreamReopening(
+                mainLoop, reopeningContext, startMarker, unstoredOutput, maxPublicationBytes, failure, this);
+        reopening.start();
+        return true;
+    }
+
+    @Override
+    public void handleDiscardedOutput() {
+        onProgress.run();
+    }
+
+    @Override
+    public void handleReopenedStream(StreamHandle newStream, StreamProgress marker, boolean defersProgress) {
+        reopening = null;
+        stream = newStream;
+        unstoredOutput.discardThrough(marker.epoch() - 1);
+        unpublishedBytes = unstoredOutput.getByteCount();
+        queue = unstoredOutput.createQueue(marker, this::getMaxPublicationBytes);
+        progress = new DeferredProgress(mainLoop, marker.epoch() - 1, stream::storeProgress, onProgress);
+        recordMarker(defersProgress);
+        progress.setStopping(isStopping);
+        start();
+    }
+
+    /** Returns the failure after which the stream is being reopened, or an empty string. */
+    String describeOutage() {
+        return reopening == null ? "" : reopening.getFailureMessage();
+    }
+
     void addEpoch(long epoch, List<byte[]> outboxes) {
-        queue.addEpoch(epoch, outboxes);
+        if (reopening == null) {
+            queue.addEpoch(epoch, outboxes);
+        }
         var output = new Transaction(
                 outboxes.stream()
                         .map(outbox -> new Transaction.Slice(outbox, 0, outbox.length))
                         .toList(),
                 startMarker);
         unpublishedBytes += output.getByteCount();
+        if (reopeningContext != null) {
+            unstoredOutput.addEpoch(epoch, outboxes, output.getByteCount());
+        }
         if (schedule != null && output.getByteCount() > 0) {
             schedule.addEpoch(epoch, output);
         }
@@ -88,6 +162,9 @@ final class DestinationPublisher {
 
     void completeCheckpoint(long epoch) {
         completedEpoch = Math.max(completedEpoch, epoch);
+        if (reopening != null) {
+            reopening.completeCheckpoint(epoch);
+        }
         publishCompletedEpochs();
     }
 
@@ -95,6 +172,9 @@ final class DestinationPublisher {
         boolean releasesOutput = schedule != null && isNowStopping && !isStopping;
         isStopping = isNowStopping;
         progress.setStopping(isNowStopping);
+        if (reopening != null) {
+            reopening.setStopping(isNowStopping);
+        }
         if (releasesOutput) {
             publishCompletedEpochs();
         }
@@ -125,7 +205,16 @@ final class DestinationPublisher {
 
     /** Returns the size of the outboxes that this destination keeps in memory. */
     long getUnpublishedBytes() {
-        return unpublishedBytes;
+        return reopening == null ? unpublishedBytes : unstoredOutput.getByteCount();
+    }
+
+    private long getMaxPublicationBytes() {
+        return Math.min(maxPublicationBytes, stream.getMaxPublicationBytes());
+    }
+
+    private void recordMarker(boolean defersProgress) {
+        progress.beginPublication();
+        progress.endPublication(defersProgress, false);
     }
 
     private void publishCompletedEpochs() {
@@ -148,6 +237,9 @@ final class DestinationPublisher {
         }
         long firstPendingEpoch = publications.isEmpty() ? queue.getFirstEpoch() : publications.getFirst().firstEpoch;
         progress.setVisibleEpoch(Math.min(completedEpoch, firstPendingEpoch - 1));
+        // Visible output is outside the budget, so it has a limit of its own.
+        boolean exceedsLimit = unstoredOutput.getByteCount() - unpublishedBytes > settings.maxUnpublishedBytes() / 2;
+        unstoredOutput.discardThrough(exceedsLimit ? progress.getVisibleEpoch() : progress.getStoredEpoch());
         onProgress.run();
     }
 

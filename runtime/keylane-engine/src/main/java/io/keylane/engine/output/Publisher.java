@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Publish completed epochs from memory. Each destination proceeds by itself.
  * </ol>
  *
- * <p>Any error ends the publisher. A stream is never reopened within an attempt, because that could fence a successor.
+ * <p>An error ends the publisher, unless the job has several destinations and a {@link StreamReopening} can replace the failed writer.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -194,6 +194,15 @@ public final class Publisher {
         return byteCount;
     }
 
+    /** Returns the failure after which a stream is being reopened, or an empty string. */
+    public String describeOutage() {
+        return publishers.stream()
+                .map(DestinationPublisher::describeOutage)
+                .filter(outage -> !outage.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
     public boolean isOverBudget() {
         return deferralCause == null && getUnpublishedBytes() > settings.maxUnpublishedBytes();
     }
@@ -205,7 +214,7 @@ public final class Publisher {
 
     private void closeStreams() {
         isClosed = true;
-        publishers.forEach(publisher -> publisher.setRunning(false));
+        publishers.forEach(DestinationPublisher::close);
         streams.forEach(stream -> stream.handle.close());
     }
 
@@ -221,7 +230,7 @@ public final class Publisher {
         var startMarker =
                 new StreamProgress(assignment.attempt(), completedEpoch + 1, 0, getStreamCount(assignment), tag);
         for (int streamIndex : listStreamIndexes()) {
-            StreamHandle handle = new StreamHandle(environment, streamIndex, discardedImports, this::reportFailure);
+            StreamHandle handle = createHandle(streamIndex, tag);
             streams.add(new Stream(destination, tag, handle));
             if (streamIndex == workerIndex) {
                 publishers.add(new DestinationPublisher(
@@ -230,9 +239,28 @@ public final class Publisher {
                         startMarker,
                         destination.getRollingPolicy(),
                         settings,
+                        permitsReopening()
+                                ? new StreamReopening.Context(
+                                        destination,
+                                        assignment.jobInstanceId(),
+                                        () -> createHandle(streamIndex, tag),
+                                        this::reportFailure)
+                                : null,
                         listener::handlePublisherProgress));
             }
         }
+    }
+
+    private boolean permitsReopening() {
+        return destinations.size() > 1 && assignment.takeover().role() == ControlMessage.AttemptRole.WORKERS;
+    }
+
+    private StreamHandle createHandle(int streamIndex, DestinationTag tag) {
+        return new StreamHandle(environment, streamIndex, discardedImports, failure -> {
+            if (streamIndex != workerIndex || !publishers.get(tag.index()).tryReopenStream(failure)) {
+                reportFailure(failure);
+            }
+        });
     }
 
     /** A job whose sinks were removed must not drop what its earlier version has committed. */
@@ -317,7 +345,9 @@ public final class Publisher {
     private void handleStreamFinished() {
         if (--unfinishedStreamCount == 0) {
             isTakeoverComplete = true;
-            publishers.forEach(publisher -> publisher.setRunning(!isClosed));
+            if (!isClosed) {
+                publishers.forEach(DestinationPublisher::start);
+            }
             reportProgressWithoutSinks();
         }
     }

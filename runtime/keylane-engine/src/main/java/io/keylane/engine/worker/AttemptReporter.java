@@ -45,7 +45,8 @@ final class AttemptReporter {
                         .map(TaskHandle::findBackfillFailure)
                         .filter(Objects::nonNull)
                         .findFirst()
-                        .orElse(null));
+                        .orElse(null),
+                components.publisher.describeOutage());
     }
 
     private boolean hasTaskInState(SourceState state) {

@@ -563,6 +563,7 @@ public final class Worker implements MessageHandler {
                         Map.of(),
                         false,
                         null,
-                        null);
+                        null,
+                        "");
     }
 }

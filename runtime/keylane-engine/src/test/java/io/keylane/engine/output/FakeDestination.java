@@ -37,6 +37,10 @@ public final class FakeDestination implements Destination {
 
     boolean defersProgress;
 
+    /** Is thrown by each opening and publication. */
+    @Nullable
+    RuntimeException failure;
+
     /** Whether a publication stays pending while another is announced. */
     boolean returnsEarly;
 
@@ -75,6 +79,7 @@ public final class FakeDestination implements Destination {
     public StreamWriter openStream(String jobInstanceId, int index) {
         int streamIndex = toStreamIndex(jobInstanceId, index);
         calls.add("open");
+        throwFailure();
         openWriterCount++;
         StreamWriter writer = new FakeWriter(streamIndex);
         currentWriters.put(streamIndex, writer);
@@ -109,6 +114,12 @@ public final class FakeDestination implements Destination {
         return systemId;
     }
 
+    private void throwFailure() {
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
     /** All jobs share their streams, but the record of a continuation is separate. */
     private static int toStreamIndex(String jobInstanceId, int index) {
         if (jobInstanceId.endsWith("-discarded") || jobInstanceId.equals(UNSTARTED_ID)) {
@@ -140,6 +151,7 @@ public final class FakeDestination implements Destination {
 
         @Override
         public void publishRecords(EncodedRecords records, byte[] progress) {
+            throwFailure();
             if (!equals(currentWriters.get(streamIndex))) {
                 throw new IllegalStateException("The writer is fenced");
             }

@@ -557,6 +557,94 @@ class PublisherTest {
         assertThat(archive.getRecords(0)).containsExactly("b", "c", "ten-bytes.");
     }
 
+    @Test
+    void publishesToOtherDestinationWhileOneFails() {
+        var remote = new FakeDestination();
+        Publisher publisher = startWithDestinations(1, CheckpointId.INITIAL, 0, destination, remote);
+        remote.failure = new IllegalStateException("The broker is down");
+        LongStream.rangeClosed(1, 9).forEach(epoch -> commitTaggedEpoch(publisher, epoch, "\0" + epoch, "\1" + epoch));
+
+        assertThat(failures).isEmpty();
+        assertThat(destination.getRecords(0)).hasSize(9);
+        assertThat(publisher.getPublishedEpoch()).isZero();
+        assertThat(publisher.getUnpublishedBytes()).isEqualTo(9 * 6);
+        assertThat(publisher.describeOutage()).contains("output stream 0");
+
+        remote.failure = null;
+        LongStream.rangeClosed(10, 12)
+                .forEach(epoch -> commitTaggedEpoch(publisher, epoch, "\0" + epoch, "\1" + epoch));
+        assertThat(remote.getRecords(0)).hasSize(12).isEqualTo(destination.getRecords(0));
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(12);
+        assertThat(publisher.getUnpublishedBytes()).isZero();
+        assertThat(publisher.describeOutage()).isEmpty();
+        assertThat(remote.openWriterCount).isEqualTo(STREAM_COUNT);
+    }
+
+    /** Epoch 1 takes two transactions. The second failure hits a repeated one, the start marker or a later one. */
+    @ParameterizedTest
+    @CsvSource({"1, 9", "2, 9", "1, 2", "1, 3", "1, 4", "1, 5"})
+    void publishesOnceAfterUnansweredCommitsOfOneDestination(int firstNumber, int secondNumber) {
+        var remote = new FakeDestination();
+        Publisher publisher = startWithDestinations(1, CheckpointId.INITIAL, 0, destination, remote);
+        remote.unansweredTransactionNumber = STREAM_COUNT + firstNumber;
+        commitTaggedEpoch(publisher, 1, "\1" + "a".repeat(50), "\1b");
+        remote.unansweredTransactionNumber = STREAM_COUNT + secondNumber;
+        LongStream.rangeClosed(2, 8).forEach(epoch -> commitTaggedEpoch(publisher, epoch, "\1" + epoch));
+        LongStream.rangeClosed(9, 10).forEach(epoch -> commitTaggedEpoch(publisher, epoch));
+
+        assertThat(failures).isEmpty();
+        assertThat(remote.getRecords(0)).containsExactly("a".repeat(50), "b", "2", "3", "4", "5", "6", "7", "8");
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(10);
+    }
+
+    @Test
+    void readsReopenedStreamOnlyAfterCompletionOfLaterEpoch() {
+        var remote = new FakeDestination();
+        Publisher publisher = startWithDestinations(1, CheckpointId.INITIAL, 0, destination, remote);
+        remote.unansweredTransactionNumber = STREAM_COUNT + 1;
+        remote.calls.clear();
+        commitTaggedEpoch(publisher, 1, "\1a");
+        assertThat(remote.calls).isEmpty();
+
+        publisher.addEpoch(2, List.of());
+        publisher.addEpoch(3, List.of());
+        publisher.completeCheckpoint(2);
+        cluster.runFor(Duration.ofSeconds(1));
+        publisher.completeCheckpoint(3);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(remote.calls).containsExactly("open");
+        assertSingleFailure(false, "output stream 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 3", "1, 1", "1, 9"})
+    void endsAttemptIfReopenedStreamHasUnexpectedProgress(int attempt, long epoch) {
+        var remote = new FakeDestination();
+        Publisher publisher = startWithDestinations(1, CheckpointId.INITIAL, 0, destination, remote);
+        commitTaggedEpoch(publisher, 1, "\1a");
+        remote.unansweredTransactionNumber = remote.transactionCount + 1;
+        commitTaggedEpoch(publisher, 2, "\1b");
+        remote.progressByStream.put(
+                0, new StreamProgress(attempt, epoch, 0, 0, new DestinationTag(1, 2)).encodeProgress());
+        commitTaggedEpoch(publisher, 3, "\1c");
+        commitTaggedEpoch(publisher, 4, "\1d");
+
+        assertSingleFailure(false, "output stream 0");
+        assertThat(remote.getRecords(0)).containsExactly("a", "b");
+    }
+
+    @Test
+    void endsAttemptIfJobStopsBeforeReopening() {
+        var remote = new FakeDestination();
+        Publisher publisher = startWithDestinations(1, CheckpointId.INITIAL, 0, destination, remote);
+        remote.failure = new IllegalStateException("The broker is down");
+        commitTaggedEpoch(publisher, 1, "\1a");
+        assertThat(failures).isEmpty();
+
+        publisher.setStopping(true);
+        assertSingleFailure(false, "output stream 0");
+    }
+
     @KnownIssue("endpoints-12: a new attempt publishes nothing before its takeover has finished in each destination.")
     @Test
     void failsToPublishWhileTakeoverOfOtherDestinationIsSlow() {

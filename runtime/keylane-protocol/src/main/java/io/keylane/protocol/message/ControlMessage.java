@@ -252,6 +252,7 @@ public sealed interface ControlMessage extends Message {
      * @param isCaughtUp whether it reads partitions, and has no backlog in any
      * @param outputFailure why it publishes nothing more, although its tasks continue; see {@link AttemptRole#DEFERRING_COMMAND}
      * @param backfillFailure why a task has suspended a source of a backfill, for display
+     * @param writerOutage the failure after which it reopens a stream, for display; otherwise empty
      */
     record WorkerReport(
             String jobName,
@@ -273,7 +274,8 @@ public sealed interface ControlMessage extends Message {
             Map<String, AlignmentReport> alignments,
             boolean isCaughtUp,
             @Nullable Failure outputFailure,
-            @Nullable Failure backfillFailure)
+            @Nullable Failure backfillFailure,
+            String writerOutage)
             implements ControlMessage {}
 
     /** Follows each report of a worker that runs a second lane. */

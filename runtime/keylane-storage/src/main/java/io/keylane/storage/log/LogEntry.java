@@ -3,6 +3,7 @@ package io.keylane.storage.log;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The location and summary of one record. The log loop sets the offset and length before the entry is durable. */
 public final class LogEntry {
@@ -16,6 +17,11 @@ public final class LogEntry {
     private int length;
 
     LogEntry(long sequenceNumber, String fileName, LogRecord record) {
+        this(sequenceNumber, fileName, record, UnaryOperator.identity());
+    }
+
+    /** {@code shareShards} returns an array that equals its argument. */
+    LogEntry(long sequenceNumber, String fileName, LogRecord record, UnaryOperator<int[]> shareShards) {
         this.sequenceNumber = sequenceNumber;
         this.fileName = fileName;
         List<Segment> segments = List.of();
@@ -25,7 +31,7 @@ public final class LogEntry {
             batchCheckpoint = segmentsRecord.batch().checkpoint();
         }
         checkpoint = batchCheckpoint;
-        shards = segments.stream().mapToInt(Segment::shard).toArray();
+        shards = shareShards.apply(segments.stream().mapToInt(Segment::shard).toArray());
         partIndex = segments.isEmpty() ? 0 : segments.get(0).partIndex();
         hasMoreParts = !segments.isEmpty() && segments.get(0).hasMoreParts();
     }

@@ -3,8 +3,11 @@ package io.keylane.storage.log;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RepairMessage.OutboxRange;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ public final class LogFile {
     private final long number;
     private final String name;
     private final List<LogEntry> entries = new ArrayList<>();
+    private final Map<Integer, int[]> shardsByFirstShard = new HashMap<>();
     private CheckpointId maxCheckpoint = CheckpointId.INITIAL;
     private @Nullable CheckpointId minCheckpoint;
     private boolean hasCopiedOutboxes;
@@ -39,7 +43,7 @@ public final class LogFile {
     }
 
     LogEntry addEntry(long sequenceNumber, LogRecord record) {
-        LogEntry entry = new LogEntry(sequenceNumber, name, record);
+        LogEntry entry = new LogEntry(sequenceNumber, name, record, this::shareShards);
         entries.add(entry);
         weightBytes += record.getWeightBytes();
         if (entry.getCheckpoint().isAfter(maxCheckpoint)) {
@@ -57,6 +61,13 @@ public final class LogFile {
             }
         }
         return entry;
+    }
+
+    /** A worker sends the same shards in each epoch, and a file with unpublished output may stay for thousands of them. */
+    private int[] shareShards(int[] shards) {
+        return shards.length == 0
+                ? shards
+                : shardsByFirstShard.merge(shards[0], shards, (last, next) -> Arrays.equals(last, next) ? last : next);
     }
 
     int getJobId() {

@@ -49,11 +49,16 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class CheckpointTracker {
-    /**
-     * Storage nodes index each unpublished epoch on their heap. Beyond this count, each further one lengthens the interval by
-     * a second, so a year adds about 8,000.
-     */
-    private static final int MAX_UNPUBLISHED_COUNT = 4096;
+    /** A storage node indexes each unpublished epoch of each task on its heap, with up to about 130 bytes. */
+    private static final int MAX_UNPUBLISHED_TASK_EPOCHS = 1 << 18;
+
+    private static final int MIN_UNPUBLISHED_LIMIT = 4096;
+
+    /** A storage node also keeps their log records, and reads them when it restarts. */
+    private static final int MAX_UNPUBLISHED_LIMIT = 32_768;
+
+    /** Each unpublished epoch beyond the limit lengthens the interval by this time, so a day adds about 4,000. */
+    private static final long EXCESS_EPOCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private record Trigger(long loopNanos, long observedNanos, long epochMillis) {}
 
@@ -218,9 +223,11 @@ public final class CheckpointTracker {
         if (isUrgent || workers.stream().anyMatch(worker -> worker.checkpointRequestEpoch == triggeredEpoch)) {
             intervalNanos = inProgressCount == 0 ? 0 : intervalNanos / EARLY_TRIGGER_DIVISOR;
         }
-        long excessCount = triggeredEpoch - getPublishedEpoch(job) - MAX_UNPUBLISHED_COUNT;
+        long excessCount = triggeredEpoch
+                - getPublishedEpoch(job)
+                - computeUnpublishedLimit(job.attempt().getTaskCount());
         if (!isUrgent && excessCount > 0) {
-            intervalNanos = Math.max(intervalNanos, TimeUnit.SECONDS.toNanos(excessCount));
+            intervalNanos = Math.max(intervalNanos, excessCount * EXCESS_EPOCH_NANOS);
         }
         if (!isStopping && loop.getNanos() - lastTriggerNanos < intervalNanos) {
             return false;
@@ -231,6 +238,12 @@ public final class CheckpointTracker {
             stopEpoch = triggeredEpoch;
         }
         return true;
+    }
+
+    /** Returns the number of unpublished epochs beyond which the interval grows. */
+    public static int computeUnpublishedLimit(int taskCount) {
+        int epochCount = MAX_UNPUBLISHED_TASK_EPOCHS / taskCount;
+        return Math.max(MIN_UNPUBLISHED_LIMIT, Math.min(MAX_UNPUBLISHED_LIMIT, epochCount));
     }
 
     /**

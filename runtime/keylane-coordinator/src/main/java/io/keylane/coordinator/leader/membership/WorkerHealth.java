@@ -11,6 +11,9 @@ public final class WorkerHealth {
 
     public String connectorOutage = "";
 
+    /** Unlike {@code connectorOutage}, it excludes no worker: a quota may hit any of them. */
+    public String writerOutage = "";
+
     public @Nullable Failure backfillFailure;
 
     /** The probe targets that were last sent or reported. */

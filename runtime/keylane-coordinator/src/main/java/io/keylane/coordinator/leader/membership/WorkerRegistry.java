@@ -92,6 +92,7 @@ public final class WorkerRegistry {
         if (session != null) {
             recordMessage(session);
             session.health.connectorOutage = report.connectorOutage();
+            session.health.writerOutage = report.writerOutage();
             session.health.backfillFailure = report.backfillFailure();
             if (report.phase().compareTo(session.phase) > 0) {
                 session.phase = report.phase();
