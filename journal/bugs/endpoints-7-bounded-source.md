@@ -11,8 +11,11 @@
 **Fix.** The start of each partition carries its end to the Kafka readers, also in a backfill. They stop there as at a boundary, and a missing offset beyond it is no failure.
 In a merge, an ended partition takes part without input, so partitions no longer have to end together. `isPaused` is forwarded.
 
-**What remains.** A worker that starts after an addition is refused until `endAtOffsets` names the new partitions, as the expected failure `BoundedTopicTest.failsToStartAfterAddition` shows: the source cannot tell an added partition from a forgotten one. A merge pauses only when all its partitions are ahead, because it must keep their order.
+That still refused a worker that started after an addition, because the source cannot tell an added partition from a forgotten one. It now reports such a partition with `OffsetRange.UNDECLARED_END`, and the coordinators decide.
+They admit the worker if the partition has ended, or if the same version has had an attempt and has read nothing of it. A new job, source or version that lacks a partition is refused as before.
 
-**Test.** `BoundedTopicTest`.
+**What remains.** A merge pauses only when all its partitions are ahead, because it must keep their order.
 
-**Cost.** None.
+**Tests.** `BoundedTopicTest`, `StoredPositionTest`, and `tests/repro/inputs/worker_restart_after_changed_topics.py`.
+
+**Cost.** A source that wraps a bounded one must keep the ranges of its partitions, or a forgotten partition is omitted instead of refused.

@@ -89,11 +89,6 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                 getClients().runRequests("read topic '%s'".formatted(topic), this::findStartOffsets);
         checkPartitionsExist("startOffsets", startOffsets, partitions.size());
         checkPartitionsExist("endOffsets", endOffsets, partitions.size());
-        if (endOffsets != null && endOffsets.size() < partitions.size()) {
-            throw new ConnectorException(
-                    "endOffsets=%s must name all %d partitions of topic '%s'; an offset of 0 omits one"
-                            .formatted(endOffsets, partitions.size(), topic));
-        }
         return partitions;
     }
 
@@ -303,7 +298,10 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                         startOffsets.getOrDefault(index, offsets.get(index)),
                         0,
                         new OffsetRange(
-                                startOffsets.getOrDefault(index, oldestOffsets.get(index)), getEndOffset(index))))
+                                startOffsets.getOrDefault(index, oldestOffsets.get(index)),
+                                endOffsets == null || endOffsets.containsKey(index)
+                                        ? getEndOffset(index)
+                                        : OffsetRange.UNDECLARED_END)))
                 .toList();
     }
 
@@ -416,7 +414,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
             return this;
         }
 
-        /** Makes the source bounded: each partition ends before its offset. {@code offsetsByPartition} must name all of them. */
+        /** Makes the source bounded: each partition ends before its offset. {@code offsetsByPartition} must name all that the topic has when this version of the job first starts. */
         public Builder endAtOffsets(Map<Integer, Long> offsetsByPartition) {
             endOffsets = copyOffsets(offsetsByPartition);
             return this;

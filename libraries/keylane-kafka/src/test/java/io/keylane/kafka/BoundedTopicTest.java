@@ -1,12 +1,10 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
-import io.keylane.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -79,17 +77,23 @@ class BoundedTopicTest extends BrokerFixture {
         }
     }
 
-    @KnownIssue("A worker that starts after an addition is refused until endAtOffsets names the added partitions.")
     @Test
-    void failsToStartAfterAddition() throws Exception {
+    void startsAfterAddition() throws Exception {
         broker.setPartitionCount(topic, 4);
         while (source.listPartitions().size() < 4) {
             Thread.sleep(20);
         }
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThatCode(source::discoverPartitions).doesNotThrowAnyException())
-                .withMessageContaining("must name all 4 partitions");
+        List<PartitionOffset> partitions = source.discoverPartitions();
+
+        assertThat(partitions)
+                .map(PartitionOffset::getEndOffset)
+                .containsExactly(2L, 5L, 6L, OffsetRange.UNDECLARED_END);
+        try (var reader = new TestReader(source, partitions)) {
+            readToEnd(reader, 4);
+
+            assertThat(reader.records).hasSize(13);
+        }
     }
 
     private void readToEnd(TestReader reader, int partitionCount) throws Exception {

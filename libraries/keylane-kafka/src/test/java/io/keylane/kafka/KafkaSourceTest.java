@@ -70,10 +70,12 @@ class KafkaSourceTest extends BrokerFixture {
                         .startAtOffsets(Map.of(1, 0L))
                         .build()::discoverPartitions)
                 .hasMessageContaining("partitionCount=1");
-        assertThatThrownBy(KafkaSource.builder(cluster, topic)
+        assertThat(KafkaSource.builder(cluster, topic)
                         .endAtOffsets(Map.of())
-                        .build()::discoverPartitions)
-                .hasMessageContaining("must name all 1 partitions");
+                        .build()
+                        .discoverPartitions())
+                .map(PartitionOffset::getEndOffset)
+                .containsExactly(OffsetRange.UNDECLARED_END);
     }
 
     @Test

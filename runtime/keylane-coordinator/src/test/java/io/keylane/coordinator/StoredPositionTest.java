@@ -57,6 +57,26 @@ final class StoredPositionTest {
         assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RUNNING);
     }
 
+    @Test
+    void refusesForgottenPartitionOfNewJobAndOfNewVersion() {
+        assertThat(startVersion(omitEnd(3)).refusal).contains("lack partition=3");
+        assertThat(startVersion(worker -> {}).refusal).isNull();
+
+        assertThat(startVersion(omitEnd(3)).refusal).contains("lack partition=3");
+        assertThat(startVersion(addPartition().andThen(omitEnd(4))).refusal).contains("lack partition=4");
+    }
+
+    @Test
+    void admitsRestartedWorkerOfBoundedSourceAfterAddition() {
+        String fingerprint = startVersion(worker -> {}).graphFingerprint;
+
+        ScriptedWorker restarted = startVersion(
+                addPartition().andThen(omitEnd(4)).andThen(worker -> worker.graphFingerprint = fingerprint));
+
+        assertThat(restarted.refusal).isNull();
+        assertThat(listPositions(restarted, SOURCE)).hasSize(5);
+    }
+
     @ParameterizedTest(name = "raisesEnd={0}")
     @ValueSource(booleans = {true, false})
     void refusesFurtherInputOfFinishedOperatorThatDropsLateRecords(boolean raisesEnd) {
@@ -208,6 +228,19 @@ final class StoredPositionTest {
             worker.ranges =
                     Map.of(ADDED, List.of(new PartitionRange(0, new OffsetRange(OLDEST_OFFSET, OffsetRange.NO_END))));
         };
+    }
+
+    private static Consumer<ScriptedWorker> addPartition() {
+        return worker -> worker.startPositions = Stream.concat(
+                        worker.startPositions.stream(),
+                        Stream.of(new SourcePosition(
+                                SOURCE, 4, worker.startPositions.get(0).identity(), 0, Long.MIN_VALUE)))
+                .toList();
+    }
+
+    private static Consumer<ScriptedWorker> omitEnd(int partition) {
+        return worker -> worker.ranges =
+                Map.of(SOURCE, List.of(new PartitionRange(partition, new OffsetRange(0, OffsetRange.UNDECLARED_END))));
     }
 
     private static List<SourcePosition> listPositions(ScriptedWorker worker, String source) {

@@ -47,11 +47,40 @@ public final class PositionPlanner {
     public static @Nullable String findConflict(JobRecord job, WorkerRegistration worker) {
         String conflict = SourceRemovals.findConflict(
                 job.listCheckpointedPositions(), job.storedCatalog(), worker.listSourceNames(), worker.schemas());
+        conflict = conflict != null ? conflict : findForgottenPartition(job, worker);
         return conflict != null
                 ? conflict
                 : new OperatorConnections(
                                 job.storedCatalog(), job.recoveryPoint().getWatermarks())
                         .findLateSource(worker.sources(), worker.schemas());
+    }
+
+    /** Names a partition that a bounded source of {@code worker} would omit by mistake, or returns null. {@code job} is null for a new one. */
+    public static @Nullable String findForgottenPartition(@Nullable JobRecord job, WorkerRegistration worker) {
+        for (DeclaredSource source : worker.sources()) {
+            for (DeclaredSource.PartitionRange declared : source.ranges()) {
+                if (declared.range().endOffset() == OffsetRange.UNDECLARED_END
+                        && (job == null || !mayOmitPartition(job, worker, source.name(), declared.partition()))) {
+                    return "The end offsets of source='%s' lack partition=%d, and must name all %d partitions; an offset of 0 omits one"
+                            .formatted(source.name(), declared.partition(), source.partitionCount());
+                }
+            }
+        }
+        return null;
+    }
+
+    /** A version that has had an attempt named all partitions that existed then, so the others were added later. */
+    private static boolean mayOmitPartition(JobRecord job, WorkerRegistration worker, String source, int partition) {
+        List<SourcePosition> positions = job.recoveryPoint().positions().stream()
+                .filter(position -> position.source().equals(source))
+                .toList();
+        boolean hasVersionRun =
+                !positions.isEmpty() && worker.graphFingerprint().equals(job.getLastGraphFingerprint());
+        return positions.stream()
+                .filter(position -> position.partition() == partition)
+                .findFirst()
+                .map(position -> position.hasEnded() || (hasVersionRun && position.offset() == 0))
+                .orElse(hasVersionRun);
     }
 
     /** Returns why no attempt can start on these workers now, or null. */

@@ -254,7 +254,7 @@ public final class WorkerRegistry {
                             .formatted(registration.taskCount(), keyGroupCount));
             return;
         }
-        String schemaConflict = job == null ? null : findUpgradeConflict(job, registration);
+        String schemaConflict = job == null ? PositionPlanner.findForgottenPartition(null, registration) : findUpgradeConflict(job, registration);
         if (schemaConflict != null) {
             refuseWorker(session, schemaConflict);
             return;
