@@ -32,10 +32,17 @@ public final class JobGraph {
     private GraphInterceptor interceptor = GraphInterceptor.NONE;
     private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
     private @Nullable Duration maxWatermarkDrift;
+    private Set<String> postponedSources = Set.of();
 
     /** Returns the graph that {@code job} defines for {@code arguments}. */
     public static JobGraph buildGraph(Job job, List<String> arguments) {
+        return buildGraph(job, arguments, Set.of());
+    }
+
+    /** Likewise, but {@link #isSourcePostponed} holds for {@code postponedSources}. */
+    public static JobGraph buildGraph(Job job, List<String> arguments, Set<String> postponedSources) {
         JobGraph graph = new JobGraph();
+        graph.postponedSources = Set.copyOf(postponedSources);
         job.defineGraph(graph, List.copyOf(arguments));
         if (graph.nodes.isEmpty()) {
             throw new IllegalArgumentException("Job '%s' has no source".formatted(job.getName()));
@@ -80,6 +87,14 @@ public final class JobGraph {
         reserveName(name);
         return new DataStream<>(
                 this, addNode(List.of(), new Operation.Read<>(name, interceptor.interceptSource(name, source))), null);
+    }
+
+    /**
+     * Returns whether this worker joins others that lack the source {@code name}. Code that derives sources from the current state of
+     * another system, as for a topic pattern, must then omit it.
+     */
+    public boolean isSourcePostponed(String name) {
+        return postponedSources.contains(name);
     }
 
     /** Adds a table that each worker holds completely, and that any keyed function can read as of a time. */

@@ -47,16 +47,20 @@ public final class KafkaTopics {
         TOPICS_BY_CLUSTER.clear();
     }
 
-    /** Adds the source {@code name.TOPIC} for each of {@code topics}, and returns their union. */
+    /** Adds the source {@code name.TOPIC} for each of {@code topics}, and returns their union. A worker that joins others omits the topics that they lack. */
     public static <T> DataStream<T> readTopics(
             JobGraph graph, String name, Collection<String> topics, Function<String, Source<T>> createSource) {
         if (topics.isEmpty()) {
             throw new IllegalArgumentException("topics of name='%s' must not be empty".formatted(name));
         }
-        return uniteStreams(topics.stream()
-                .sorted()
-                .map(topic -> graph.readFrom(name + "." + topic, createSource.apply(topic)))
-                .toList());
+        List<String> readTopics = topics.stream()
+                .filter(topic -> !graph.isSourcePostponed(name + "." + topic))
+                .toList();
+        return uniteStreams((readTopics.isEmpty() ? topics : readTopics)
+                .stream()
+                        .sorted()
+                        .map(topic -> graph.readFrom(name + "." + topic, createSource.apply(topic)))
+                        .toList());
     }
 
     /** A balanced tree keeps the path of a record short. */

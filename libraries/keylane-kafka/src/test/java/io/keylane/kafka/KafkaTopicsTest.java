@@ -1,14 +1,14 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
-import io.keylane.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -39,29 +39,24 @@ class KafkaTopicsTest extends BrokerFixture {
                 .hasMessageContaining("matches pattern='refunds.*'");
     }
 
-    @KnownIssue(
-            "A worker that restarts after a matching topic was created has another graph, and is refused until all restart.")
     @Test
-    void failsToMatchSameTopicsAsRunningWorker() {
-        Pattern pattern = Pattern.compile("orders-.*");
-        broker.createTopic("orders-eu", Map.of());
-        KafkaSource.builder(cluster, "orders-eu").build().discoverPartitions();
-        KafkaCluster runningCluster = createWorkerCluster("running");
-        KafkaTopics.findTopics(runningCluster, pattern);
-        broker.createTopic("orders-us", Map.of());
-        KafkaSource.builder(cluster, "orders-us").build().discoverPartitions();
+    void omitsTopicThatRunningWorkersLack() {
+        Job job = new Job() {
+            @Override
+            public String getName() {
+                return "orders";
+            }
 
-        List<String> restartedTopics = KafkaTopics.findTopics(createWorkerCluster("restarted"), pattern);
-        List<String> runningTopics = KafkaTopics.findTopics(runningCluster, pattern);
+            @Override
+            public void defineGraph(JobGraph graph, List<String> topics) {
+                KafkaTopics.readTopics(graph, "input", topics, name -> KafkaSource.builder(cluster, name)
+                        .build());
+            }
+        };
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(restartedTopics).isEqualTo(runningTopics));
-    }
+        JobGraph graph = JobGraph.buildGraph(job, List.of("orders-eu", "orders-us"), Set.of("input.orders-eu"));
 
-    /** Each {@code clientId} has its own cached topics, as a process does. */
-    private KafkaCluster createWorkerCluster(String clientId) {
-        return createClusterBuilder(broker.getAddress())
-                .setProperty("client.id", clientId)
-                .build();
+        assertThat(graph.listSourceNames()).containsExactly("input.orders-us");
+        assertThat(graph.getNodes()).hasSize(1);
     }
 }

@@ -176,6 +176,9 @@ final class MembershipTest {
         tooLarge.taskCount = 13;
         cluster.runForMillis(10_000);
         assertThat(otherGraph.refusal).contains("job graph", "differ from those of the running worker");
+        assertThat(otherGraph.requiredSources)
+                .isEqualTo(workers.get(0).createRegistration().listSourceNames());
+        assertThat(tooLarge.requiredSources).isEmpty();
         assertThat(tooLarge.refusal).contains("keyGroupCount=16");
         assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
     }

@@ -75,6 +75,7 @@ final class ScriptedWorker implements MessageHandler {
     Assignment assignment;
     WorkerDirective directive;
     String refusal;
+    List<String> requiredSources = List.of();
     Assignment warmUpAssignment;
     boolean isDismissed;
     long triggeredEpoch;
@@ -149,6 +150,7 @@ final class ScriptedWorker implements MessageHandler {
         if (message instanceof RegistrationRequest) {
             environment.getTransport().sendMessage(senderName, createRegistration());
         } else if (message instanceof RegistrationRefusal received && received.incarnation() == incarnation) {
+            requiredSources = received.requiredSources();
             refusal = received.reason();
         } else if (message instanceof WarmUpAssignment warmUp) {
             warmUpAssignment = warmUp.assignment();

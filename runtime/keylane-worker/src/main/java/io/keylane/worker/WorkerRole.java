@@ -1,6 +1,7 @@
 package io.keylane.worker;
 
 import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.worker.PreparedJob;
@@ -15,8 +16,12 @@ import io.keylane.node.config.Setting;
 import io.keylane.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +37,7 @@ public final class WorkerRole implements NodeRole {
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(500);
 
     private volatile @Nullable WorkerShutdown shutdown;
+    private volatile boolean isClosing;
 
     @Override
     public String getName() {
@@ -50,25 +56,15 @@ public final class WorkerRole implements NodeRole {
 
     @Override
     public AutoCloseable start(NodeContext context) {
-        WorkerSettings settings = WorkerConfiguration.createWorkerSettings(context.getConfiguration());
-        PreparedJob job = prepareJob(context.getConfiguration());
-        job.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
-        PreparedJob guestJob = context.getConfiguration().get(WorkerConfiguration.LOCAL_RECOVERY)
-                ? prepareJob(context.getConfiguration())
-                : null;
-        if (guestJob != null) {
-            guestJob.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
-        }
-        EventLoop mainLoop = context.getEnvironment().getMainLoop();
-        Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, guestJob, settings), mainLoop)
-                .join();
-        context.addReadinessCheck(() -> worker.isReady()
+        startWorker(context, Set.of());
+        context.addReadinessCheck(() -> getWorker().isReady()
                 ? null
                 : "The worker is not admitted by a leading coordinator, does not hear it, or is leaving");
-        shutdown = new WorkerShutdown(worker, mainLoop);
         return () -> {
-            CompletableFuture.completedFuture(worker)
-                    .thenComposeAsync(Worker::leaveJob, mainLoop)
+            isClosing = true;
+            CompletableFuture.supplyAsync(
+                            this::getWorker, context.getEnvironment().getMainLoop())
+                    .thenComposeAsync(Worker::leaveJob, context.getEnvironment().getMainLoop())
                     .join();
             closeTasks();
         };
@@ -76,17 +72,24 @@ public final class WorkerRole implements NodeRole {
 
     /** Ends a started worker without a handover or a checkpoint, and waits until its functions have closed. */
     public void closeTasks() {
+        isClosing = true;
         WorkerShutdown started = shutdown;
         if (started != null) {
             started.closeTasks();
         }
     }
 
-    static PreparedJob prepareJob(Configuration configuration) {
+    static PreparedJob prepareJob(Configuration configuration, Set<String> postponedSources) {
         Job job = loadJob(configuration);
         JobCode.requireSeparateData(
                 JobCode.listProcessEntries(JobCode.findEntry(job)), configuration.get(CommonSettings.DATA_DIRECTORY));
-        return prepareJob(configuration, job, JobCode.computeHash(job), () -> awaitConnectors(job, configuration));
+        PreparedJob prepared = prepareJob(
+                configuration,
+                job,
+                JobCode.computeHash(job),
+                () -> awaitConnectors(job, configuration, postponedSources));
+        prepared.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(configuration, graph));
+        return prepared;
     }
 
     static Job loadJob(Configuration configuration) {
@@ -123,13 +126,14 @@ public final class WorkerRole implements NodeRole {
         }
     }
 
-    private static PreparedJob awaitConnectors(Job job, Configuration configuration) {
+    private static PreparedJob awaitConnectors(Job job, Configuration configuration, Set<String> postponedSources) {
         for (String message = "Waiting for a connector"; ; message = LONG_WAIT_MESSAGE) {
             try {
                 return PreparedJob.prepareJob(
                         job,
                         configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
-                        configuration.get(WorkerConfiguration.TASKS));
+                        configuration.get(WorkerConfiguration.TASKS),
+                        postponedSources);
             } catch (ConnectorUnavailableException exception) {
                 LOG.warn("{}: {}", message, RedactedException.describeConnectorFailure(exception));
                 LockSupport.parkNanos(RETRY_BACKOFF.toNanos());
@@ -137,17 +141,69 @@ public final class WorkerRole implements NodeRole {
         }
     }
 
-    private static Worker startWorker(
-            NodeContext context, PreparedJob job, @Nullable PreparedJob guestJob, WorkerSettings settings) {
-        Worker worker = new Worker(
-                context.getEnvironment(),
-                context.getCoordinators(),
-                job,
-                guestJob,
-                settings,
-                context.getMeterRegistry(),
-                context::exitWithError);
-        worker.start();
-        return worker;
+    private Worker getWorker() {
+        return Objects.requireNonNull(shutdown).worker();
+    }
+
+    /** Blocks. */
+    private void startWorker(NodeContext context, Set<String> postponedSources) {
+        Configuration configuration = context.getConfiguration();
+        WorkerSettings settings = WorkerConfiguration.createWorkerSettings(configuration);
+        PreparedJob job = prepareJob(configuration, postponedSources);
+        PreparedJob guestJob = configuration.get(WorkerConfiguration.LOCAL_RECOVERY)
+                ? prepareJob(configuration, postponedSources)
+                : null;
+        Consumer<String> onRefusal = postponedSources.isEmpty()
+                ? reason -> handleFirstRefusal(context, job, reason)
+                : context::exitWithError;
+        EventLoop mainLoop = context.getEnvironment().getMainLoop();
+        Runnable start = () -> {
+            if (postponedSources.isEmpty() || !isClosing) {
+                var worker = new Worker(
+                        context.getEnvironment(),
+                        context.getCoordinators(),
+                        job,
+                        guestJob,
+                        settings,
+                        context.getMeterRegistry(),
+                        onRefusal);
+                shutdown = new WorkerShutdown(worker, mainLoop);
+                worker.start();
+            }
+        };
+        CompletableFuture.runAsync(start, mainLoop).join();
+    }
+
+    /** A pattern may match more topics than when the other workers started. The worker then registers again without them. */
+    private void handleFirstRefusal(NodeContext context, PreparedJob job, String reason) {
+        List<String> requiredSources = getWorker().getRequiredSources();
+        Set<String> furtherSources = new TreeSet<>(job.discoveryGraph().listSourceNames());
+        boolean hasRequiredSources = !requiredSources.isEmpty() && furtherSources.containsAll(requiredSources);
+        requiredSources.forEach(furtherSources::remove);
+        if (!hasRequiredSources || furtherSources.isEmpty()) {
+            context.exitWithError(reason);
+            return;
+        }
+        getWorker().removeMeters();
+        Runnable restart = () -> {
+            Configuration configuration = context.getConfiguration();
+            JobGraph graph = JobGraph.buildGraph(
+                    loadJob(configuration), configuration.get(WorkerConfiguration.JOB_ARGUMENTS), furtherSources);
+            if (graph.listSourceNames().stream().anyMatch(furtherSources::contains)) {
+                context.exitWithError(reason);
+                return;
+            }
+            LOG.warn(
+                    "Registering again without the sources {}, which the job reads only once all its workers restart",
+                    furtherSources);
+            try {
+                startWorker(context, furtherSources);
+            } catch (StartupException exception) {
+                context.exitWithError(String.valueOf(exception.getMessage()));
+            }
+        };
+        Thread thread = new Thread(restart, "worker-restart");
+        thread.setDaemon(true);
+        thread.start();
     }
 }

@@ -10,6 +10,7 @@ import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.ConfigurationFile;
 import io.keylane.protocol.SourcePosition;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -104,7 +105,7 @@ class WorkerRoleTest {
     }
 
     private static PreparedJob prepareJob(String... assignments) {
-        return WorkerRole.prepareJob(createConfiguration(assignments));
+        return WorkerRole.prepareJob(createConfiguration(assignments), Set.of());
     }
 
     private static Configuration createConfiguration(String... assignments) {

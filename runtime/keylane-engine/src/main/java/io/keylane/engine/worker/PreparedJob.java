@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -50,14 +51,19 @@ public record PreparedJob(
         List<BroadcastIdentity> broadcasts) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
+        return prepareJob(job, arguments, taskCount, Set.of());
+    }
+
+    /** See {@link JobGraph#isSourcePostponed}. */
+    public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount, Set<String> postponedSources) {
         if (taskCount < 1) {
             throw new IllegalArgumentException("taskCount=%d must be at least 1".formatted(taskCount));
         }
         List<JobGraph> graphs = new ArrayList<>();
         for (int slotIndex = 0; slotIndex < taskCount; slotIndex++) {
-            graphs.add(JobGraph.buildGraph(job, arguments));
+            graphs.add(JobGraph.buildGraph(job, arguments, postponedSources));
         }
-        JobGraph discoveryGraph = JobGraph.buildGraph(job, arguments);
+        JobGraph discoveryGraph = JobGraph.buildGraph(job, arguments, postponedSources);
         List<SourcePosition> startPositions = new ArrayList<>();
         List<DeclaredSource> sources = new ArrayList<>();
         Map<String, KeyMovement> keyMovements = new TreeMap<>();

@@ -85,6 +85,7 @@ public final class Worker implements MessageHandler {
     /** The time without a discovery, likewise. */
     private long idleNanos;
 
+    private List<String> requiredSources = List.of();
     private String loggedOutage = "";
     private boolean isClosed;
 
@@ -196,6 +197,19 @@ public final class Worker implements MessageHandler {
         return membership.getPhase();
     }
 
+    /** Returns the sources of the job's current version if this worker was refused for having another one, otherwise nothing. */
+    public List<String> getRequiredSources() {
+        return requiredSources;
+    }
+
+    /** Removes the meters of a closed worker without attempts, so that a successor in this process can register its own. */
+    public void removeMeters() {
+        MeterRegistry registry = context.registry();
+        registry.getMeters().stream()
+                .filter(meter -> meter.getId().getName().matches("keylane\\.(worker|broadcast)\\..*"))
+                .forEach(registry::remove);
+    }
+
     /** Ends the tasks and their loops without a checkpoint. */
     public void close() {
         if (!isClosed) {
@@ -265,6 +279,7 @@ public final class Worker implements MessageHandler {
             transport.sendMessage(senderName, registration);
         } else if (message instanceof ControlMessage.RegistrationRefusal refusal
                 && refusal.incarnation() == registration.incarnation()) {
+            requiredSources = refusal.requiredSources();
             close();
             onRefusal.accept("The coordinators refused this worker: " + refusal.reason());
         }

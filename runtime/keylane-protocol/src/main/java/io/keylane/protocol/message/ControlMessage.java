@@ -162,8 +162,17 @@ public sealed interface ControlMessage extends Message {
     /** The leader has a report from a worker process whose registration it lacks. */
     record RegistrationRequest() implements ControlMessage {}
 
-    /** A worker or storage process cannot join, for example because another one has its name. It exits. */
-    record RegistrationRefusal(long incarnation, String reason) implements ControlMessage {}
+    /**
+     * A worker or storage process cannot join, for example because another one has its name. It exits.
+     *
+     * @param requiredSources those of the version that a worker must run to join; empty for any other reason
+     */
+    record RegistrationRefusal(long incarnation, String reason, List<String> requiredSources)
+            implements ControlMessage {
+        public RegistrationRefusal(long incarnation, String reason) {
+            this(incarnation, reason, List.of());
+        }
+    }
 
     /** Whether a worker process should get tasks. It only moves forward, in this order. */
     enum WorkerPhase {

@@ -254,7 +254,9 @@ public final class WorkerRegistry {
                             .formatted(registration.taskCount(), keyGroupCount));
             return;
         }
-        String schemaConflict = job == null ? PositionPlanner.findForgottenPartition(null, registration) : findUpgradeConflict(job, registration);
+        String schemaConflict = job == null
+                ? PositionPlanner.findForgottenPartition(null, registration)
+                : findUpgradeConflict(job, registration);
         if (schemaConflict != null) {
             refuseWorker(session, schemaConflict);
             return;
@@ -301,6 +303,10 @@ public final class WorkerRegistry {
                     && !other.isLeaving()
                     && other.detector.getLastMessageNanos() - session.arrivalNanos
                             > context.timeouts.disconnect().toNanos()) {
+                if (!session.hasSameGraph(other)) {
+                    session.requiredSources =
+                            other.registration == null ? listAttemptSources(job) : other.registration.listSourceNames();
+                }
                 refuseWorker(session, conflict);
                 return;
             }
@@ -310,6 +316,7 @@ public final class WorkerRegistry {
                             && !session.getDestinationId().isEmpty());
         }
         if (!hasConflict && !canReadExchangeLog(session, job)) {
+            session.requiredSources = listAttemptSources(job);
             refuseWorker(
                     session,
                     ("job='%s' has ended at an unaligned checkpoint, whose logged records need the previous operators and record formats."
@@ -318,6 +325,7 @@ public final class WorkerRegistry {
             return;
         }
         if (!hasConflict && !canPublishDeferredOutput(session, job)) {
+            session.requiredSources = listAttemptSources(job);
             refuseWorker(
                     session,
                     ("job='%s' has output that a destination has refused, and only its previous version can publish that. Start a"
@@ -331,6 +339,15 @@ public final class WorkerRegistry {
             return;
         }
         session.isAdmitted = !hasConflict;
+    }
+
+    private static List<String> listAttemptSources(@Nullable JobRecord job) {
+        return job == null
+                ? List.of()
+                : job.attempt().partitions().stream()
+                        .map(assigned -> assigned.position().source())
+                        .distinct()
+                        .toList();
     }
 
     /** The replay runs the job's functions and publishes their output, so the command must not bring another version. */
@@ -387,7 +404,8 @@ public final class WorkerRegistry {
     private void refuseWorker(WorkerSession session, String reason) {
         LOG.warn("Refusing worker '{}': {}", session.getName(), reason);
         session.refusal = reason;
-        context.sendMessage(session.getName(), new RegistrationRefusal(session.incarnation, reason));
+        context.sendMessage(
+                session.getName(), new RegistrationRefusal(session.incarnation, reason, session.requiredSources));
     }
 
     private void recordMessage(WorkerSession session) {
@@ -397,7 +415,9 @@ public final class WorkerRegistry {
         session.hasReported = true;
         session.detector.recordMessage(timeouts.computeTimeoutNanos(session));
         if (session.refusal != null) {
-            context.sendMessage(session.getName(), new RegistrationRefusal(session.incarnation, session.refusal));
+            context.sendMessage(
+                    session.getName(),
+                    new RegistrationRefusal(session.incarnation, session.refusal, session.requiredSources));
         }
     }
 

@@ -6,6 +6,7 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about one worker process. */
@@ -28,6 +29,9 @@ public final class WorkerSession {
 
     /** Why the process was refused; a refusal is final. */
     public @Nullable String refusal;
+
+    /** Those of the refusal. */
+    List<String> requiredSources = List.of();
     /** When the process registered, or returned after it was dead. */
     public long arrivalNanos;
 
