@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells which records of a topic may expire while a {@link BacklogScanner} reads the rest: those in the last quarter of their retention,
- * but at most its last hour. Without DescribeConfigs, each partition may be at a limit of size. A record that counts wrongly only takes
+ * but at most its last hour, and under a limit of size those of the oldest segment. Without DescribeConfigs, each partition may be at a limit of size. A record that counts wrongly only takes
  * space in the spool.
  *
  * <p>Thread ownership: the task's thread. Each lookup has a thread of its own, and there is one at a time.
@@ -31,10 +31,12 @@ final class RetentionMonitor {
     private final Fetcher.Topic topic;
     private final List<TopicPartition> partitions;
     private final Runnable wakeUp;
+    private final OldestSegments oldestSegments;
     private volatile long nextLookupMillis = Long.MIN_VALUE;
     private volatile boolean isConfigRefused;
     private volatile long minSafeTimestamp = Long.MIN_VALUE;
     private volatile long[] minSafeOffsets;
+    private volatile long[] segmentEndOffsets;
     private volatile long[] logStartOffsets;
 
     RetentionMonitor(Fetcher.Topic topic, int partitionCount, Runnable wakeUp) {
@@ -43,13 +45,17 @@ final class RetentionMonitor {
         partitions = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new TopicPartition(topic.name(), partition))
                 .toList();
+        oldestSegments = new OldestSegments(partitions);
         minSafeOffsets = new long[partitionCount];
+        segmentEndOffsets = new long[partitionCount];
         logStartOffsets = new long[partitionCount];
     }
 
     /** Returns false until a lookup has completed. */
     boolean isExpiring(int partition, long offset, long timestamp) {
-        return timestamp < minSafeTimestamp || offset < minSafeOffsets[partition];
+        return timestamp < minSafeTimestamp
+                || offset < minSafeOffsets[partition]
+                || offset < segmentEndOffsets[partition];
     }
 
     /** Returns a lower bound of the log start offset. */
@@ -69,8 +75,11 @@ final class RetentionMonitor {
 
     private void runLookup() {
         try {
-            minSafeOffsets = SharedClients.forProperties(topic.properties())
-                    .runRequests("read the retention of topic '%s'".formatted(topic.name()), this::lookUpLimits);
+            SharedClients.forProperties(topic.properties())
+                    .runRequests("read the retention of topic '%s'".formatted(topic.name()), retries -> {
+                        lookUpLimits(retries);
+                        return true;
+                    });
             wakeUp.run();
         } catch (ConnectorException exception) {
             LOGGER.debug("The merge keeps its last retention limits", exception);
@@ -79,13 +88,10 @@ final class RetentionMonitor {
         }
     }
 
-    /** Sets {@code logStartOffsets} and {@code minSafeTimestamp}, and returns the safe offsets. */
-    private long[] lookUpLimits(RetryLoop retries) {
+    private void lookUpLimits(RetryLoop retries) {
         Map<String, String> config = readConfig(retries);
-        var startOffsets = OffsetQuery.listLowerBounds(retries, partitions, OffsetQuery.Target.LOG_START);
-        logStartOffsets = partitions.stream()
-                .mapToLong(partition -> Objects.requireNonNull(startOffsets.get(partition)))
-                .toArray();
+        long[] startOffsets = listOffsets(retries, OffsetQuery.Target.LOG_START);
+        logStartOffsets = startOffsets;
         boolean isDeleting = config.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
                 .contains(TopicConfig.CLEANUP_POLICY_DELETE);
         long retentionMillis = Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"));
@@ -95,25 +101,46 @@ final class RetentionMonitor {
                 : Long.MIN_VALUE;
         double sizeMargin = isDeleting ? computeSizeMargin(config) : 0;
         if (sizeMargin == 0) {
-            return new long[partitions.size()];
+            minSafeOffsets = new long[partitions.size()];
+            segmentEndOffsets = minSafeOffsets;
+            return;
         }
-        var endOffsets = OffsetQuery.listLowerBounds(retries, partitions, OffsetQuery.Target.HIGH_WATERMARK);
-        return partitions.stream()
-                .mapToLong(partition -> {
-                    long startOffset = Objects.requireNonNull(startOffsets.get(partition));
-                    long endOffset = Objects.requireNonNull(endOffsets.get(partition));
-                    return startOffset + (long) ((endOffset - startOffset) * sizeMargin);
-                })
+        long[] endOffsets = listOffsets(retries, OffsetQuery.Target.HIGH_WATERMARK);
+        minSafeOffsets = IntStream.range(0, partitions.size())
+                .mapToLong(
+                        index -> startOffsets[index] + (long) ((endOffsets[index] - startOffsets[index]) * sizeMargin))
                 .toArray();
+        // That estimate assumes records of equal size.
+        long retentionBytes = getRetentionBytes(config);
+        segmentEndOffsets = oldestSegments.scanBatches(
+                retries,
+                startOffsets,
+                endOffsets,
+                getSegmentBytes(config),
+                retentionBytes - retentionBytes / MARGIN_DIVISOR);
+    }
+
+    private long[] listOffsets(RetryLoop retries, OffsetQuery.Target target) {
+        var offsets = OffsetQuery.listLowerBounds(retries, partitions, target);
+        return partitions.stream()
+                .mapToLong(partition -> Objects.requireNonNull(offsets.get(partition)))
+                .toArray();
+    }
+
+    private static long getRetentionBytes(Map<String, String> config) {
+        return Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "0"));
+    }
+
+    private static long getSegmentBytes(Map<String, String> config) {
+        return Long.parseLong(config.getOrDefault(TopicConfig.SEGMENT_BYTES_CONFIG, "0"));
     }
 
     /** Returns the oldest fraction of a partition that its limit of size may remove soon. Kafka removes whole segments. */
     private static double computeSizeMargin(Map<String, String> config) {
-        double retentionBytes = Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "0"));
-        double segmentBytes = Long.parseLong(config.getOrDefault(TopicConfig.SEGMENT_BYTES_CONFIG, "0"));
+        double retentionBytes = getRetentionBytes(config);
         return retentionBytes < 0
                 ? 0
-                : Math.min(1, Math.max(1.0 / MARGIN_DIVISOR, segmentBytes / Math.max(1, retentionBytes)));
+                : Math.min(1, Math.max(1.0 / MARGIN_DIVISOR, getSegmentBytes(config) / Math.max(1, retentionBytes)));
     }
 
     /** Returns no setting without DescribeConfigs on the topic. */
