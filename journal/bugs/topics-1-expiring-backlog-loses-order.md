@@ -12,7 +12,10 @@ or stops the job, but cannot change the order. So an unknown retention counts as
 
 **Rejected.** Skipping the scan only once the log start approaches still loses the order silently, and Kafka removes a whole segment at once. Keeping all that the scan reads needs as much disk as the topic.
 
-**Remaining.** The job stops with the expired offset if the spool is full, or if a new attempt starts below the log start. Only a spool in replicated storage would outlast the worker.
+**Second fix.** The spool ended with its reader, so each new attempt stopped. `RetainedSpools` now keeps it for the process's next merge of the topic, for up to 10 minutes (`AddedPartitionTest.readsSpooledRecordsInNextAttempt`).
+
+**Remaining.** The job stops with the expired offset if the spool is full, or if another process continues below the log start. So it does if an attempt ends after the merge has passed all copies and before the next checkpoint.
+Timestamps may be wrong, so no record can be emitted before the scan, and those that Kafka removes meanwhile must be stored somewhere. Only a spool in replicated storage would outlast the worker, and a source has no access to that.
 
 **Tests.** `AddedPartitionTest.keepsOrderOfRecordsThatExpireDuringScan` reverses keys if old records skip the scan, and fails if the spool is not read. It replaces the four tests of the skip in `RecordMergerTest`.
 Also `RecordSpoolTest`, and `PermissionsTest.ignoresUnusedBrokerThatRefusesAuthentication` for the case without DescribeConfigs.

@@ -63,6 +63,7 @@ final class BacklogSpooler implements AutoCloseable {
         this.getRequiredEndOffset = getRequiredEndOffset;
         this.alignment = alignment;
         this.wakeUp = wakeUp;
+        isActive = !spool.isEmpty();
         retention = new RetentionMonitor(topic, partitionCount, wakeUp);
         nextOffsets = new long[partitionCount];
         scanEndOffsets = new long[partitionCount];
@@ -83,7 +84,10 @@ final class BacklogSpooler implements AutoCloseable {
         }
         boolean hasBacklog = scan != null || !hasPassedOffsets(partition -> scanEndOffsets[partition]);
         if (isActive && !hasBacklog && hasPassedOffsets(spool::getEndOffset)) {
-            close();
+            closeReader();
+            spool.clearRecords();
+            isActive = false;
+            isFull = false;
         }
         if (!isActive && !hasBacklog) {
             return;
@@ -102,12 +106,10 @@ final class BacklogSpooler implements AutoCloseable {
         return isFull;
     }
 
+    /** The spool keeps its records. */
     @Override
     public void close() {
         closeReader();
-        spool.clearRecords();
-        isActive = false;
-        isFull = false;
     }
 
     private boolean hasPassedOffsets(IntToLongFunction getEndOffset) {

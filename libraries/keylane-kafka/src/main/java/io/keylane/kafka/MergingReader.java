@@ -60,6 +60,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     private final ReaderAlignment alignment;
     private final Runnable wakeUp;
     private final RecordMerger merger;
+    private final RetainedSpools.Key spoolKey;
     private final RecordSpool spool;
     private final BacklogSpooler spooler;
     private final List<PartitionInput> inputs;
@@ -116,7 +117,8 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         maxBufferBytes = bufferBytes;
         this.alignment = alignment;
         this.wakeUp = wakeUp;
-        spool = new RecordSpool(temporaryDirectory);
+        spoolKey = new RetainedSpools.Key(temporaryDirectory, topic.id());
+        spool = RetainedSpools.takeSpool(spoolKey, partitions);
         List<Integer> counts = alignment.getPartitionCounts();
         // A partition that has ended takes part without input.
         PartitionOffset[] starts = new PartitionOffset[counts.get(counts.size() - 1)];
@@ -232,6 +234,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         if (!isClosed) {
             isClosed = true;
             OPEN_COUNT.decrementAndGet();
+            RetainedSpools.retainSpool(spoolKey, spool);
         }
         queue.close();
         fetcher.removeReader(queue);

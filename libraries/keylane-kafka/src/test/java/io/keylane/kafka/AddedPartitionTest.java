@@ -416,14 +416,37 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
-    @KnownIssue("The spool ends with its reader.")
     @Test
-    void failsToReadSpooledRecordsInNextAttempt() throws Exception {
-        List<PartitionOffset> checkpoint;
-        try (TestReader reader = openReaderAndExpireScannedBacklog(temporaryDirectory)) {
-            checkpoint = new ArrayList<>(source.discoverPartitions());
-            checkpoint.set(0, reader.getCheckpoint().get(0));
+    void readsSpooledRecordsInNextAttempt() throws Exception {
+        List<PartitionOffset> checkpoint = createCheckpointOfExpiredBacklog();
+        var identifiedTopic = new Fetcher.Topic(
+                cluster.getProperties(), topic, checkpoint.get(0).identity());
+        try (var reader = new TestReader(
+                checkpoint,
+                wakeUp -> new MergingReader(
+                        identifiedTopic,
+                        checkpoint,
+                        new ManualAlignment(List.of(2, 32)),
+                        0,
+                        256 << 10,
+                        temporaryDirectory,
+                        wakeUp))) {
+            reader.pollUntil(() -> reader.nextOffsets.getOrDefault(0, 0L) == BACKLOG_RECORD_COUNT);
+
+            assertThat(reader.records)
+                    .filteredOn(record -> record.partition() == 0)
+                    .map(record -> record.offset())
+                    .isEqualTo(LongStream.range(checkpoint.get(0).offset(), BACKLOG_RECORD_COUNT)
+                            .boxed()
+                            .toList());
         }
+    }
+
+    /** The second reader has another temporary directory. */
+    @KnownIssue("The spool ends with its process.")
+    @Test
+    void failsToReadSpooledRecordsOnOtherWorker() throws Exception {
+        List<PartitionOffset> checkpoint = createCheckpointOfExpiredBacklog();
         try (var reader = new TestReader(source, checkpoint, new ManualAlignment(List.of(2, 32)))) {
             assertThatExceptionOfType(AssertionError.class)
                     .isThrownBy(() -> assertThatCode(() -> reader.pollUntil(() -> !reader.records.isEmpty()))
@@ -459,6 +482,14 @@ class AddedPartitionTest extends BrokerFixture {
                                     () -> reader.pollUntil(() -> reader.records.size() == BACKLOG_RECORD_COUNT + 1))
                             .doesNotThrowAnyException())
                     .withMessageContaining("no longer has the next offsets");
+        }
+    }
+
+    private List<PartitionOffset> createCheckpointOfExpiredBacklog() throws Exception {
+        try (TestReader reader = openReaderAndExpireScannedBacklog(temporaryDirectory)) {
+            List<PartitionOffset> checkpoint = new ArrayList<>(source.discoverPartitions());
+            checkpoint.set(0, reader.getCheckpoint().get(0));
+            return checkpoint;
         }
     }
 

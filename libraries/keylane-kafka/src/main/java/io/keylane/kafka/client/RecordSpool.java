@@ -106,6 +106,16 @@ public final class RecordSpool {
         PROCESS_BYTES.addAndGet(buffer.limit());
     }
 
+    public synchronized boolean isEmpty() {
+        return chunkCount == 0;
+    }
+
+    /** Returns the offset of the first response of {@code partition}, or 0. */
+    public synchronized long getStartOffset(int partition) {
+        NavigableMap<Long, Chunk> chunks = chunksByPartition.get(partition);
+        return chunks == null ? 0 : chunks.firstKey();
+    }
+
     /** Returns the offset after the last response of {@code partition}, or 0. */
     public synchronized long getEndOffset(int partition) {
         NavigableMap<Long, Chunk> chunks = chunksByPartition.get(partition);
