@@ -24,6 +24,15 @@ Preventing it needs both workers to commit that record together, which is an ali
 **Open: lookups.** A shard has its own worker's records up to a checkpoint's offsets, and those of the others up to its cursors. Only a worker can apply the rest, and serving only aligned checkpoints would make lookups arbitrarily stale under load.
 `failsToLookUpEffectOfLoggedRecord` shows it.
 
+A second attempt built the remaining option: the leader aligns each epoch while a gateway subscribes to the job. In the simulation, a lookup after a crash then had the logged record.
+But one paused worker stopped the commits of all: `namesListedCheckpointInEachLookupWhileWorkerIsPaused` saw 1 checkpoint instead of over 5. That is `checkpoint.mode=aligned` for each job with a gateway, so it was discarded.
+Aligning only some epochs has the same fault from the next such epoch on. Refusing keys with a logged record would refuse a hot key for ever, and was not built.
+On a cluster with 400 records/s, three workers and faults, 14% to 24% of the results lacked a logged record.
+
+**Fixed in that attempt: unlisted commits.** Lookups during a replay named its steps, which the history omitted (90 of 37,750 results; now 0 of 38,010).
+They are listed as `REPLAYED`, and not as `COMPLETED`, so that no recovery appears to end earlier. The history now always keeps the last completed checkpoint, which a long replay would displace.
+Tests: `listsReplayStepThatLookupNames` and `ClusterStateTest.keepsLastCompletedCheckpointThroughLongReplay`. Cost: a new outcome in the snapshots (version 5) and in `checkpoints`.
+
 **Tests.** `appliesLoggedRecordsOfOtherKeysWhileOneFails` and `keepsOrderOfDeferredKeysThroughCrash` there, and `tests/repro/elastic/commands_beside_logged_records.py`.
 
 **Cost.** A replay after a failed record reads its log twice, and takes one more commit. Acknowledgments, directives and commits have new fields (versions 5).
