@@ -15,6 +15,8 @@ The replaced worker would then store a start marker before those records, and th
 The failure was first reported as a connector outage, which would have excluded the one worker that a quota hits, and so restarted the job.
 
 **Tests.** `PublisherTest.publishesToOtherDestinationWhileOneFails` and the four tests after it. The simulation has one destination, so `RandomSimulationTest` was also run on a build that reopens that one: seeds 0 to 199 of its four modes passed.
+The quota's script passed twice, but no writer failed in those runs, so they prove little. A quota of 300 bytes/s and a pause of 200 s each caused a reopening: the other cluster had no gap above 1.5 s, and both ended with equal output in attempt 1.
+Two runs with five outputs, fenced writers and killed workers, one of them elastic, had 17 reopenings and each result once and in order.
 
 **Cost.** With several destinations, a worker keeps visible output until its progress is stored, at most 32 MiB more. A reopening takes a second and two checkpoints. During an outage the job runs on, and storage keeps its log until 64 MiB of output are held.
 
@@ -31,7 +33,7 @@ A `ConnectorException` of one destination still stops the job, as its contract s
 
 **Fix.** The entries of a log file share equal arrays, which leaves about 130 bytes per task and epoch (computed, not measured). The limit is now 262,144 divided by the task count, between 4,096 and 32,768, and each further epoch adds 10 ms.
 
-**Tests.** `LogFileTest` and `UnpublishedEpochTest`.
+**Tests.** `LogFileTest` and `UnpublishedEpochTest`. The script and its control pass.
 
 **Cost.** A storage node keeps, and reads at a restart, up to eight times as many log records for a lagging destination. That time was not measured.
 

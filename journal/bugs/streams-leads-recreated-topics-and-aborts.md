@@ -27,5 +27,7 @@ The marker's leader epoch does not separate them, because a coordinator omits ma
 A prototype let the writer also await the progress record's own marker, and declare that with a new version of the record. No later transaction can then end it, and the expected failure passed.
 It was left out. While another producer had a transaction open in the progress topic, a publication took 76 ms instead of 16 ms (50 publications, one run each). No request tells 4.0.0 from 4.0.1, so all of 4.0 would pay that.
 By reading, it would also turn the stop into repeated output where two coordinators have decided the transaction differently.
-A writer that skips an epoch after each commit, and declares that in its record, might separate the two markers. That was not tried.
+A second prototype skipped an epoch after each commit, with an empty abort, and accepted the later marker. The expected failure passed, and so did 16 other cases of `RepeatedTakeoverTest`.
+The three cases of `leavesEpochsForTakeoversAfterEachTransactionOfProducerId` timed out; the cause was not examined. The abort took 33 ms in the median of 26, on an overloaded machine.
+It was left out too: it needs a new version of the progress record, all of 4.0 would pay that request in each transaction, and nothing verified it on a broker of 4.0.
 The guide and the README name the limit. This was read in the source of both versions, and no broker of 4.0.0 was run. The expected failure `RepeatedTakeoverTest.failsToContinueAfterAbortThatRaisedEpochTwiceAndOutputWasDeleted` writes such markers itself.
