@@ -1,7 +1,7 @@
 # uploads-1: a deletion whose write was refused could remove a shared run
 
 **Found by** the author of [the fix that let deletions work without a write](savepoints-7-deletion-damages-repeated-savepoint.md), who listed it as an assumption. A model showed it on a cluster: a proxy refused only the deletion's PUT,
-and held four of its reads while an increment replaced its base. The deletion exited with 0, and the last increment failed `verify`.
+and held four of its reads while an increment replaced its base. The deletion exited with 0, and the last increment failed `verify`. With the fix, and with the write permitted, it verifies.
 
 **Cause.** The reads of a collection are no snapshot. Without an announcement, both can miss a run that passes from a savepoint to its increment.
 
