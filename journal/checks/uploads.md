@@ -9,7 +9,8 @@ A model that wrote none of them read the changes, and ran local clusters. The ma
 | A deletion without its write, overtaken by 4 increments | [uploads-1](../bugs/uploads-1-refused-announcement-loses-run.md) |
 | 6 erasures after a finished backfill of 0.4.0, an import of its export, and a restore | Two named a savepoint that lacks the operator, as documented after such an import. |
 | 3 erasures after a crash under load; a worker started after, during and before the publication | Output was exactly once. |
-| 2 imports with an inserted line | Accepted. A third import of one export is refused as already continued, as in 0.4.0. |
+| 2 encrypted rounds after a flipped bit, with one storage node killed | The run was copied again, and both kept savepoints verified. |
+| 2 imports with an inserted line, 1 reversed, and 1 truncated and extended | Only the last was refused. A third import of one export is refused as already continued, as in 0.4.0. |
 
 ## The new assumptions
 
@@ -25,4 +26,4 @@ The changed assertions of the existing tests are as strict as before.
 ## Only read, or not tried
 
 Mirrors, leader epochs, discarded imports, skips, renamed jobs and operators, copied clusters, another address of a server, and an erasure during a running backfill were only read.
-Not tried: damaged objects and failing nodes during a verification, a real quota, versioned buckets, MinIO and Amazon S3, and truncated exports on a cluster.
+Not tried: a node that fails during a verification, a real quota, versioned buckets, MinIO and Amazon S3.
