@@ -62,6 +62,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     }
 
     @Override
+    public long findRecord(int partition, String fingerprint) {
+        return source.findRecord(partition, fingerprint);
+    }
+
+    @Override
     public String describeOutage() {
         return source.describeOutage();
     }

@@ -192,6 +192,11 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         return readPartition(partition, reader -> reader.findOffset(fingerprint));
     }
 
+    @Override
+    public long findRecord(int partition, String fingerprint) {
+        return readPartition(partition, reader -> reader.findRecord(fingerprint));
+    }
+
     private <T> T readPartition(int partition, Function<OffsetFingerprints, T> query) {
         try (var reader = new OffsetFingerprints(properties, new TopicPartition(topic, partition))) {
             return query.apply(reader);

@@ -96,6 +96,13 @@ final class OffsetFingerprints implements AutoCloseable {
         return offset;
     }
 
+    long findRecord(String fingerprint) {
+        if (fingerprint.equals(Source.EXPIRED_FINGERPRINT) || fingerprint.equals(START)) {
+            throw new ConnectorException("fingerprint='%s' identifies no record".formatted(fingerprint));
+        }
+        return findRecords(fingerprint, getEndOffset(OffsetQuery.Target.LAST_STABLE)) - 1;
+    }
+
     /** Returns the offset after the records of {@code fingerprint}. */
     private long findRecords(String fingerprint, long endOffset) {
         String[] fields = fingerprint.split(":", 3);

@@ -49,6 +49,8 @@ class OffsetFingerprintsTest extends BrokerFixture {
                     .isEqualTo(index);
             assertThat(mirror.findOffset(0, computeFingerprint(offsets.get(index) + 1)))
                     .isEqualTo(index + 1);
+            assertThat(mirror.findRecord(0, computeFingerprint(offsets.get(index) + 1)))
+                    .isEqualTo(index);
         }
     }
 

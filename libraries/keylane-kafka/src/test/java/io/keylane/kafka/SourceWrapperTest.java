@@ -40,7 +40,8 @@ class SourceWrapperTest {
             Map.entry("describeOutage", (source, start) -> source.describeOutage()),
             Map.entry("commitOffsets", (source, start) -> source.commitOffsets("job", List.of(start))),
             Map.entry("computeFingerprint", (source, start) -> source.computeFingerprint(start)),
-            Map.entry("findOffset", (source, start) -> source.findOffset(start.partition(), "fingerprint")));
+            Map.entry("findOffset", (source, start) -> source.findOffset(start.partition(), "fingerprint")),
+            Map.entry("findRecord", (source, start) -> source.findRecord(start.partition(), "fingerprint")));
 
     private final Set<String> calledMethods = new HashSet<>();
     private KeyMovement movement = KeyMovement.ON_ADDITION;
@@ -128,7 +129,7 @@ class SourceWrapperTest {
                             .toList();
                 case "discoverKeyMovement" -> movement;
                 case "openReader" -> new KafkaReader.Empty();
-                case "findOffset" -> 0L;
+                case "findOffset", "findRecord" -> 0L;
                 default -> InvocationHandler.invokeDefault(proxy, method, arguments);
             };
         };

@@ -197,6 +197,14 @@ public final class HybridSource<T> implements Source<T> {
                 : live.findOffset(partition - historyCount, fingerprint);
     }
 
+    @Override
+    public long findRecord(int partition, String fingerprint) {
+        int historyCount = getHistoryPartitions().size();
+        return partition < historyCount
+                ? history.findRecord(partition, fingerprint)
+                : live.findRecord(partition - historyCount, fingerprint);
+    }
+
     private List<PartitionOffset> getHistoryPartitions() {
         List<PartitionOffset> partitions = historyPartitions;
         if (partitions == null) {

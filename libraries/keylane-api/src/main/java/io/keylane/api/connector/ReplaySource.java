@@ -94,6 +94,11 @@ public final class ReplaySource<T> implements Source<T> {
         return live.findOffset(partition, fingerprint);
     }
 
+    @Override
+    public long findRecord(int partition, String fingerprint) {
+        return live.findRecord(partition, fingerprint);
+    }
+
     /** Returns how many of the live source's partitions precede those that are replayed. It follows {@link #setEndOffsets}. */
     public int countHistoryPartitions() {
         return isHybrid

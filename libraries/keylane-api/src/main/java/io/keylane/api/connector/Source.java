@@ -89,4 +89,18 @@ public interface Source<T> {
     default long findOffset(int partition, String fingerprint) {
         throw new ConnectorException("the source does not implement findOffset");
     }
+
+    /**
+     * Returns the offset of the last record before the position of {@code fingerprint}. Unlike {@link #findOffset}, it need not examine
+     * the later records.
+     *
+     * @throws ConnectorException if {@code partition} lacks that record
+     */
+    default long findRecord(int partition, String fingerprint) {
+        try {
+            return findOffset(partition, fingerprint) - 1;
+        } catch (RepeatedRecordsException exception) {
+            return exception.getFoundOffset() - 1;
+        }
+    }
 }

@@ -3,9 +3,9 @@ package io.keylane.transfer.edit;
 import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.StateCatalog;
-import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.transfer.state.NameChecksums;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +28,7 @@ final class RenamedTargets {
                 .flatMap(origin -> origin.renamedChecksums().stream())
                 .toList();
         Predicate<String> isRenamed = name -> renamedChecksums.contains(NameChecksums.computeChecksum(name));
-        var declared = new StateCatalog(StateSchema.describeGraph(request.graph()).stream()
-                .filter(schema -> !schema.isRemoved())
-                .toList());
+        StateCatalog declared = request.describeDeclaredStates();
         boolean hasRenamedTarget = declared.listOperators().stream()
                 .filter(request::changesOperator)
                 .anyMatch(isRenamed);
@@ -51,6 +49,28 @@ final class RenamedTargets {
                                 unverifiedNames))
                 .flatMap(names -> names)
                 .distinct()
+                .toList();
+    }
+
+    /** Returns the operators and map states of {@code saved} with which a target may have swapped its name without any record of it. */
+    static List<String> listSwapCandidates(
+            ErasureRequest request, List<InstanceLink> links, String savedInstanceId, StateCatalog saved) {
+        List<ImportOrigin> imports =
+                listImportsBetween(links, savedInstanceId, request.deletions().jobInstanceId());
+        // Releases before 0.5.0 recorded no import.
+        boolean isUnrecorded = Collections.disjoint(
+                listLineage(links, savedInstanceId),
+                listLineage(links, request.deletions().jobInstanceId()));
+        boolean isOperatorUnverified = isUnrecorded
+                || imports.stream().anyMatch(origin -> origin.unverifiedNames().contains(request.operator()));
+        boolean areMapsUnverified = !request.mapNames().isEmpty()
+                && (isUnrecorded || imports.stream().anyMatch(ImportOrigin::isFromExport));
+        return Stream.concat(
+                        saved.listOperators().stream()
+                                .filter(name -> isOperatorUnverified && !name.equals(request.operator())),
+                        ErasureRequest.listMapNames(saved).stream()
+                                .filter(name ->
+                                        areMapsUnverified && !request.mapNames().contains(name)))
                 .toList();
     }
 
@@ -75,6 +95,16 @@ final class RenamedTargets {
         return Stream.concat(first.entrySet().stream(), second.entrySet().stream())
                 .filter(entry -> first.containsKey(entry.getKey()) != second.containsKey(entry.getKey()))
                 .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    /** Returns {@code instanceId} and the ids of its known ancestors. */
+    private static List<String> listLineage(List<InstanceLink> links, String instanceId) {
+        return Stream.concat(
+                        Stream.of(instanceId),
+                        collectAncestry(links, instanceId).values().stream()
+                                .map(ImportOrigin::parentInstanceId)
+                                .filter(parentId -> !parentId.isEmpty()))
                 .toList();
     }
 

@@ -10,6 +10,7 @@ import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.SavepointAccess;
 import io.keylane.transfer.savepoint.SavepointAddress;
 import io.keylane.transfer.savepoint.SavepointEraser;
+import io.keylane.transfer.savepoint.SavepointKeySearch;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointStorage;
 import io.keylane.transfer.state.ErasureRequest;
@@ -100,8 +101,7 @@ record SavepointErasures(
                 SavepointEraser.Rewrite rewrite = SavepointEraser.eraseKeys(storage, request, isDeferred, lockTimeout);
                 allMatchedIndexes.addAll(rewrite.matchedIndexes());
                 SavepointManifest manifest = SavepointManifest.readManifest(storage);
-                List<String> formerNames =
-                        RenamedTargets.listCandidates(request, links, manifest.jobInstanceId(), manifest.catalog());
+                Set<String> formerNames = findFormerNames(storage, manifest, links);
                 if (!formerNames.isEmpty()) {
                     failures.add(
                             ("the savepoint %s of another job instance, under the names %s, which an import may have renamed."
@@ -140,6 +140,19 @@ record SavepointErasures(
                             .collect(Collectors.joining("; "))));
         }
         return allMatchedIndexes;
+    }
+
+    private Set<String> findFormerNames(SavepointStorage storage, SavepointManifest manifest, List<InstanceLink> links)
+            throws IOException {
+        List<String> names =
+                RenamedTargets.listCandidates(request, links, manifest.jobInstanceId(), manifest.catalog());
+        return names.isEmpty()
+                ? SavepointKeySearch.selectNamesWithKeys(
+                        storage,
+                        request,
+                        RenamedTargets.listSwapCandidates(request, links, manifest.jobInstanceId(), manifest.catalog()),
+                        lockTimeout)
+                : new LinkedHashSet<>(names);
     }
 
     /** Removes the savepoints that another command, such as a schedule, has deleted meanwhile. Returns whether none remains. */

@@ -71,6 +71,7 @@ final class ManifestTranslator {
                         .map(position -> translatedPositions.getOrDefault(position, position))
                         .toList(),
                 catalog,
+                PortableSkips.translateSkips(graph, manifest.listSkips(), translatedPositions),
                 this::getSourceName);
     }
 

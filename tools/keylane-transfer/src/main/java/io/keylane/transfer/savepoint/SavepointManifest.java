@@ -94,7 +94,10 @@ public record SavepointManifest(
 
     /** Returns this manifest for a copy of its input. {@code getSourceName} maps the name of a source to that of its copy. */
     SavepointManifest withInput(
-            List<SourcePosition> newOffsets, StateCatalog newCatalog, UnaryOperator<String> getSourceName) {
+            List<SourcePosition> newOffsets,
+            StateCatalog newCatalog,
+            List<SavedSkip> newSkips,
+            UnaryOperator<String> getSourceName) {
         return new SavepointManifest(
                 job,
                 jobInstanceId,
@@ -113,7 +116,7 @@ public record SavepointManifest(
                 renameKeys(formerPartitionCounts, getSourceName),
                 pendingErasures,
                 null,
-                skippedRecords);
+                newSkips);
     }
 
     private static <V> @Nullable Map<String, V> renameKeys(

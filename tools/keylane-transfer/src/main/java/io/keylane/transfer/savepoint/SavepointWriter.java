@@ -102,6 +102,9 @@ public final class SavepointWriter {
                 ? null
                 : PortableOffsets.computeFingerprints(
                         portableGraph, pin.positions(), pin.catalog(), pin.formerPartitionCounts());
+        List<SavedSkip> skips = portableGraph == null
+                ? SavedSkip.listSkips(pin)
+                : PortableSkips.addFingerprints(portableGraph, SavedSkip.listSkips(pin));
         var plan = new TransferPlan(
                 false,
                 pin.jobId(),
@@ -145,7 +148,7 @@ public final class SavepointWriter {
                 pin.formerPartitionCounts(),
                 null,
                 fingerprints,
-                SavedSkip.listSkips(pin));
+                skips);
     }
 
     private void requireSameInstance(String pinnedInstanceId) {

@@ -62,7 +62,13 @@ public record ErasureRequest(
                 .toList();
     }
 
-    static String formatName(StateSchema schema) {
+    public StateCatalog describeDeclaredStates() {
+        return StateCatalog.EMPTY.withSchemas(StateSchema.describeGraph(graph).stream()
+                .filter(schema -> !schema.isRemoved())
+                .toList());
+    }
+
+    public static String formatName(StateSchema schema) {
         return schema.operator() + "/" + schema.state();
     }
 

@@ -54,7 +54,7 @@ public final class NameChecksums {
             }
         }
         return new ImportOrigin(
-                Objects.requireNonNullElse(header.jobInstanceId(), ""), renamedChecksums, unverifiedNames);
+                Objects.requireNonNullElse(header.jobInstanceId(), ""), renamedChecksums, unverifiedNames, true);
     }
 
     private static Stream<StateSchema> streamMaps(StateCatalog catalog, String operator) {

@@ -1,18 +1,25 @@
 package io.keylane.transfer.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link SkippedRecord} in a savepoint or export. It applies only to the input with {@code identity}, since another has other offsets. */
+/**
+ * A {@link SkippedRecord} in a savepoint or export. It applies only to the input with {@code identity}, since another has other offsets.
+ *
+ * @param fingerprint that of the position after the record; null unless the savepoint is portable and the input still has the record
+ */
 public record SavedSkip(
         @JsonProperty(required = true) String source,
         @JsonProperty(required = true) int partition,
         @JsonProperty(required = true) String identity,
         @JsonProperty(required = true) long offset,
-        long epochMillis) {
+        long epochMillis,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fingerprint) {
     public static List<SavedSkip> listSkips(PinnedCheckpoint pin) {
         return pin.skippedRecords().stream()
                 .flatMap(skipped -> pin.positions().stream()
@@ -22,7 +29,8 @@ public record SavedSkip(
                                 skipped.partition(),
                                 position.identity(),
                                 skipped.offset(),
-                                skipped.epochMillis())))
+                                skipped.epochMillis(),
+                                null)))
                 .toList();
     }
 
@@ -36,7 +44,11 @@ public record SavedSkip(
                 .toList();
     }
 
-    private SkippedRecord toRecord() {
+    public SavedSkip withFingerprint(@Nullable String newFingerprint) {
+        return new SavedSkip(source, partition, identity, offset, epochMillis, newFingerprint);
+    }
+
+    public SkippedRecord toRecord() {
         return new SkippedRecord(source, partition, offset, epochMillis);
     }
 }

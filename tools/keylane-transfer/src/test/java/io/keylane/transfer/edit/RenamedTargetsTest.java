@@ -1,14 +1,12 @@
 package io.keylane.transfer.edit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
-import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.savepoint.TestSavepoints;
 import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.transfer.state.NameChecksums;
@@ -58,7 +56,7 @@ class RenamedTargetsTest {
     @Test
     void namesRenamedOperatorWhoseFormerNameIsDeclaredAgain() {
         var request = new ErasureRequest("id", REQUEST.graph(), "renamed", List.of(), REQUEST.keySerializer());
-        var origin = new ImportOrigin("earlier", List.of(), List.of("renamed"));
+        var origin = new ImportOrigin("earlier", List.of(), List.of("renamed"), true);
 
         assertThat(RenamedTargets.listCandidates(request, createLinks(origin), "earlier", createCatalog("counts")))
                 .containsExactly("counts");
@@ -69,7 +67,8 @@ class RenamedTargetsTest {
         List<InstanceLink> links = createLinks(new ImportOrigin(
                 "earlier",
                 Stream.of("counts", "other").map(NameChecksums::computeChecksum).toList(),
-                List.of()));
+                List.of(),
+                true));
         StateCatalog saved = createCatalog("counts", "other", "third");
 
         assertThat(RenamedTargets.listCandidates(REQUEST, links, "earlier", saved))
@@ -81,15 +80,35 @@ class RenamedTargetsTest {
                 .containsExactly("counts", "other");
     }
 
-    @KnownIssue("erasure-5: an export of 0.4.0 has no checksums of its names.")
     @Test
-    void failsToNameOperatorsThatWereSwappedInExportOfEarlierRelease() {
-        List<InstanceLink> links = createLinks(new ImportOrigin("earlier", List.of(), List.of("counts", "other")));
-        List<String> candidates =
-                RenamedTargets.listCandidates(REQUEST, links, "earlier", createCatalog("counts", "other"));
+    void searchesOtherOperatorsUnlessEachImportHasVerifiedTheName() {
+        StateCatalog saved = createCatalog("counts", "other");
+        List<InstanceLink> links =
+                createLinks(new ImportOrigin("earlier", List.of(), List.of("counts", "other"), true));
+        List<InstanceLink> verifiedLinks = createLinks(new ImportOrigin("earlier", List.of(), List.of(), true));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(candidates).contains("other"));
+        assertThat(RenamedTargets.listSwapCandidates(REQUEST, links, "earlier", saved))
+                .containsExactly("other");
+        assertThat(RenamedTargets.listSwapCandidates(REQUEST, List.of(), "earlier", saved))
+                .containsExactly("other");
+        assertThat(RenamedTargets.listSwapCandidates(REQUEST, links, "imported", saved))
+                .isEmpty();
+        assertThat(RenamedTargets.listSwapCandidates(REQUEST, verifiedLinks, "earlier", saved))
+                .isEmpty();
+    }
+
+    @Test
+    void searchesOtherMapsAfterImportButNotAfterRestore() {
+        var request =
+                new ErasureRequest("id", REQUEST.graph(), "counts", List.of("counts/map"), REQUEST.keySerializer());
+        StateCatalog saved = createCatalog("counts", "other");
+        List<InstanceLink> links = createLinks(new ImportOrigin("earlier", List.of(), List.of(), true));
+
+        assertThat(RenamedTargets.listSwapCandidates(request, links, "earlier", saved))
+                .containsExactly("other/map");
+        assertThat(RenamedTargets.listSwapCandidates(
+                        request, createLinks(ImportOrigin.fromInstance("earlier")), "earlier", saved))
+                .isEmpty();
     }
 
     /** The job of {@code REQUEST} was restored from the instance "imported", which has {@code origin}. */

@@ -1,6 +1,7 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.JobGraph;
@@ -18,9 +19,12 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.MissedInput;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.testsupport.KnownIssue;
+import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,7 @@ class OffsetTranslationTest {
 
     private StateCatalog catalog = StateCatalog.EMPTY;
     private Map<String, List<Integer>> formerCounts = Map.of();
+    private List<SavedSkip> skips = List.of();
 
     @Test
     void continuesPatternSourcesOnPrefixedTopics() throws IOException {
@@ -226,6 +231,54 @@ class OffsetTranslationTest {
                 .containsExactly(105L);
     }
 
+    @Test
+    void translatesPassedAndPendingSkips() throws IOException {
+        skips = List.of(createSkip("in.eu", "eu", 2), createSkip("in.eu", "eu", 7), createSkip("kept", "b", 1));
+        SavepointManifest manifest = createManifest(
+                Map.of("in.eu", new Topic("eu", 1), "kept", new Topic("b", 1)),
+                createPosition("in.eu", 0, "eu", 5),
+                createPosition("kept", 0, "b", 5));
+
+        assertThat(translateSkips(manifest, Map.of("in.primary.eu", createMirror("eu", 1), "kept", new Topic("b", 1))))
+                .containsExactly(
+                        new SkippedRecord("in.primary.eu", 0, 102, 1000),
+                        new SkippedRecord("in.primary.eu", 0, 107, 1000),
+                        new SkippedRecord("kept", 0, 1, 1000));
+    }
+
+    @Test
+    void skipsNoOtherRecordForOffsetWithoutRecord() throws IOException {
+        skips = List.of(createSkip("in", "a", 2));
+        var original = new Topic("a", 1);
+        original.markerOffset = 2;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 5));
+
+        assertThat(translateSkips(manifest, Map.of("in", createMirror("a", 1)))).isEmpty();
+    }
+
+    @KnownIssue("erasure-7: a record that the original no longer has gets no fingerprint.")
+    @Test
+    void failsToTranslateSkipOfExpiredRecord() throws IOException {
+        skips = List.of(createSkip("in", "a", 2));
+        var original = new Topic("a", 1);
+        original.expiredOffset = 3;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 5));
+        List<SkippedRecord> translated = translateSkips(manifest, Map.of("in", createMirror("a", 1)));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(translated).hasSize(1));
+    }
+
+    private static SavedSkip createSkip(String source, String identity, long offset) {
+        return new SavedSkip(source, 0, identity, offset, 1000, null);
+    }
+
+    private static List<SkippedRecord> translateSkips(SavepointManifest manifest, Map<String, Source<?>> sources)
+            throws IOException {
+        SavepointManifest translated = BY_FINGERPRINT.translateManifest(manifest, createGraph(sources));
+        return SavedSkip.selectRecords(translated.listSkips(), translated.sourceOffsets());
+    }
+
     private void setMissedInput(MissedInput missed) {
         catalog = new StateCatalog(
                 List.of(new StateSchema("op", "state", StateSchema.Kind.VALUE, "", "", "").withMissedInput(missed)));
@@ -284,7 +337,7 @@ class OffsetTranslationTest {
                 formerCounts,
                 null,
                 PortableOffsets.computeFingerprints(createGraph(sources), List.of(positions), catalog, formerCounts),
-                null);
+                PortableSkips.addFingerprints(createGraph(sources), skips));
     }
 
     private static JobGraph createGraph(Map<String, Source<?>> sources) {
@@ -309,6 +362,7 @@ class OffsetTranslationTest {
         long offsetShift;
         boolean hasDuplicates;
         long expiredOffset = -1;
+        long markerOffset = -2;
         long endOffset = OffsetRange.NO_END;
         List<PartitionBoundary> boundaries = List.of();
 
@@ -338,10 +392,11 @@ class OffsetTranslationTest {
 
         @Override
         public Optional<String> computeFingerprint(PartitionOffset offset) {
+            long recordEnd = offset.offset() == markerOffset + 1 ? markerOffset : offset.offset();
             return Optional.of(
                     offset.offset() <= expiredOffset
                             ? EXPIRED_FINGERPRINT
-                            : getPrefix(offset.partition()) + (offset.offset() - offsetShift));
+                            : getPrefix(offset.partition()) + (recordEnd - offsetShift));
         }
 
         @Override

@@ -145,6 +145,26 @@ class SavepointEraserTest {
     }
 
     @Test
+    void findsKeyUnderOtherNameUntilAnErasureCoversIt() throws IOException {
+        assertThat(searchKey("absent")).isEmpty();
+        assertThat(searchKey("a")).containsExactly("counts");
+        assertThat(directory.resolve(SavepointEraser.PENDING_DIRECTORY)).doesNotExist();
+
+        SavepointEraser.eraseKeys(openStorage(), TestSavepoints.createErasure(List.of("a")), true, LOCK_TIMEOUT);
+
+        assertThat(searchKey("a")).isEmpty();
+        assertThat(searchKey("b")).containsExactly("counts");
+    }
+
+    /** Searches for a key that the job erases from an operator which the savepoint lacks. */
+    private Set<String> searchKey(String key) throws IOException {
+        JobGraph renamed = TestSavepoints.buildGraph("renamed");
+        var request = new ErasureRequest(
+                "id", renamed, "renamed", List.of(), format -> List.of(format.serializeArgument(key)));
+        return SavepointKeySearch.selectNamesWithKeys(openStorage(), request, List.of("counts"), LOCK_TIMEOUT);
+    }
+
+    @Test
     void keepsStateThatFollowsDeletionOfItsKey() throws IOException {
         var request = new ErasureRequest(
                         "batches",

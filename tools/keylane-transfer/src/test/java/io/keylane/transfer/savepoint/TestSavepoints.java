@@ -67,7 +67,7 @@ public final class TestSavepoints {
             graph.readFrom("input", this)
                     .keyBy(key -> key, Serializers.STRING, Serializers.STRING)
                     .window(Windows.createTumbling(Duration.ofSeconds(1)), String::length)
-                    .countRecords("counts");
+                    .countRecords(arguments.get(0));
         }
 
         @Override
@@ -139,7 +139,11 @@ public final class TestSavepoints {
     }
 
     public static JobGraph buildGraph() {
-        return JobGraph.buildGraph(new CountJob(), List.of());
+        return buildGraph("counts");
+    }
+
+    static JobGraph buildGraph(String operator) {
+        return JobGraph.buildGraph(new CountJob(), List.of(operator));
     }
 
     static TestRun createRun(String... keys) {

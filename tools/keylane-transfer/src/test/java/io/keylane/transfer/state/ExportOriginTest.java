@@ -2,7 +2,6 @@ package io.keylane.transfer.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.keylane.api.JobGraph;
@@ -16,7 +15,6 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
-import io.keylane.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -32,7 +30,7 @@ class ExportOriginTest {
     void verifiesUnchangedNamesAndIgnoresAddedOperator() {
         assertThat(NameChecksums.describeOrigin(
                         parseHeader(headerText), createCatalog("cards", "seen", "added", "seen")))
-                .isEqualTo(ImportOrigin.fromInstance("instance"));
+                .isEqualTo(new ImportOrigin("instance", List.of(), List.of(), true));
     }
 
     @Test
@@ -61,16 +59,6 @@ class ExportOriginTest {
         assertThat(SavedSkip.selectRecords(skips, List.of(POSITION))).containsExactly(SKIPPED);
         assertThat(SavedSkip.selectRecords(skips, List.of(POSITION.withIdentity("other-id"))))
                 .isEmpty();
-    }
-
-    @KnownIssue("erasure-7: a skip has no fingerprint, so a restore cannot find its record in a mirror.")
-    @Test
-    void failsToKeepSkipOnMirror() {
-        List<SkippedRecord> skipped =
-                SavedSkip.selectRecords(parseHeader(headerText).toSkips(), List.of(POSITION.withIdentity("mirror-id")));
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(skipped).hasSize(1));
     }
 
     @Test
