@@ -41,9 +41,6 @@ final class GatewayServer implements AutoCloseable {
 
     private void initializeChannel(Channel channel, @Nullable SslContext tls, GatewayRoutes routes) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        }
-        HttpConnection.addHandlers(channel, routes, limiter, budget);
+        HttpConnection.addHandlers(channel, tls, routes, limiter, budget);
     }
 }

@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.ArrayDeque;
@@ -56,6 +57,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** The first one is being answered. */
     private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
 
+    /** It is in the pipeline only under TLS. */
+    private final TlsCloseDeferrer closeDeferrer = new TlsCloseDeferrer(() -> !requests.isEmpty());
+
     private @Nullable HttpRequest head;
 
     /** Null while a body is discarded. */
@@ -79,8 +83,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.memory = budget.new Reservation();
     }
 
-    static void addHandlers(Channel channel, GatewayRoutes routes, ConnectionLimiter limiter, MemoryBudget budget) {
+    static void addHandlers(
+            Channel channel,
+            @Nullable SslContext tls,
+            GatewayRoutes routes,
+            ConnectionLimiter limiter,
+            MemoryBudget budget) {
         var connection = new HttpConnection(routes, limiter, budget);
+        if (tls != null) {
+            channel.pipeline().addLast(connection.closeDeferrer, tls.newHandler(channel.alloc()));
+        }
         // Only a response counts as activity, so a slowly sent request also times out.
         // HttpServerCodec would close a connection with over 128 pipelined requests.
         channel.pipeline()
@@ -207,6 +219,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             context.close();
         } else if (requests.isEmpty()) {
             context.channel().config().setAutoRead(true);
+            closeDeferrer.resumeInput();
         } else {
             context.executor().execute(() -> answerRequest(context, requests.element()));
         }

@@ -2,8 +2,6 @@ package io.keylane.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
@@ -43,7 +41,6 @@ import io.keylane.protocol.message.LookupMessage.OmittedValue;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.stateclient.lookup.LookupClient;
-import io.keylane.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -51,7 +48,6 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
@@ -116,7 +112,7 @@ class GatewayHttpTest {
     Path directory;
 
     private final SimulatedCluster simulation = new SimulatedCluster(1);
-    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private EmbeddedChannel channel = new EmbeddedChannel();
     private final ConnectionLimiter limiter =
             new ConnectionLimiter(GatewayServer.MAX_CONNECTION_COUNT, GatewayServer.MAX_CONNECTION_COUNT);
     private final MemoryBudget budget = new MemoryBudget(24 << 20);
@@ -144,7 +140,7 @@ class GatewayHttpTest {
         var tokens =
                 new ReaderTokens(directory, ReaderTokens.parseGrants("scoring:card/profile, scoring:terminal"), true);
         routes = new GatewayRoutes(client, createGraph(Profile.class), tokens, null);
-        HttpConnection.addHandlers(channel, routes, limiter, budget);
+        HttpConnection.addHandlers(channel, null, routes, limiter, budget);
         token = ClusterCredentials.readToken(tokens.getFirstTokenFile());
         announceCatalog(1, new StateCatalog(StateSchema.describeGraph(createGraph(Profile.class))));
     }
@@ -311,14 +307,14 @@ class GatewayHttpTest {
         assertThat(channel.isOpen()).isFalse();
     }
 
-    @KnownIssue("Netty's native TLS engine closes its output when it receives close_notify.")
-    @Test
-    void failsToAnswerRequestBeforeTlsHalfClose() throws IOException {
-        assumeTrue(OpenSsl.isAvailable());
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+    void answersRequestsBeforeTlsHalfClose(int requestCount, boolean endsTcpInput) throws IOException {
         Path securityDirectory = directory.resolve("security");
         ClusterAuthority.createCluster(securityDirectory);
         TlsContexts contexts = ClusterCredentials.load(securityDirectory).loadTlsContexts();
-        channel.pipeline().addFirst(contexts.createOneWayServerContext().newHandler(channel.alloc()));
+        channel = new EmbeddedChannel();
+        HttpConnection.addHandlers(channel, contexts.createOneWayServerContext(), routes, limiter, budget);
         SslHandler clientTls = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(securityDirectory
@@ -332,12 +328,23 @@ class GatewayHttpTest {
         assertThat(exchangeTlsRecords(clientChannel, "")).isEmpty();
         assertThat(exchangeTlsRecords(clientChannel, request)).contains("'count':7");
 
-        clientChannel.writeOutbound(Unpooled.copiedBuffer(request, UTF_8));
+        for (int index = 0; index < requestCount; index++) {
+            clientChannel.writeOutbound(Unpooled.copiedBuffer(request, UTF_8));
+        }
         var unused = clientTls.closeOutbound();
-        String response = exchangeTlsRecords(clientChannel, "");
+        channel.writeInbound(takeMessages(clientChannel.outboundMessages()));
+        if (endsTcpInput) {
+            channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+        }
+        for (int index = 0; index < requestCount; index++) {
+            simulation.runFor(Duration.ofSeconds(2));
+            channel.runPendingTasks();
+        }
+        clientChannel.writeInbound(takeMessages(channel.outboundMessages()));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(response).contains("'count':7"));
+        assertThat(takeMessages(clientChannel.inboundMessages()).toString(UTF_8).split("\"count\":7", -1))
+                .hasSize(requestCount + 1);
+        assertThat(channel.isOpen()).isEqualTo(!endsTcpInput);
     }
 
     /** Sends {@code request} and the pending records of {@code clientChannel}, and returns the decrypted response. */
@@ -615,7 +622,7 @@ class GatewayHttpTest {
 
     private EmbeddedChannel openConnection(String text) {
         var connection = new EmbeddedChannel();
-        HttpConnection.addHandlers(connection, routes, limiter, budget);
+        HttpConnection.addHandlers(connection, null, routes, limiter, budget);
         connection.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
         return connection;
     }
