@@ -124,7 +124,7 @@ final class JobVersionTest {
         for (Change change : List.of(
                 new Change.SkipRecord(new SkippedRecord("limits", 0, 5, 0)),
                 new Change.StartEdit(1, List.of()),
-                new Change.CommitEdit(editCheckpoint, job.placement().version(), "", null))) {
+                new Change.CommitEdit(editCheckpoint, job.placement().version(), "", null, null))) {
             assertThat(state.applyCommand(
                             new Command("job", state.findJob("job").revision(), change)))
                     .isTrue();

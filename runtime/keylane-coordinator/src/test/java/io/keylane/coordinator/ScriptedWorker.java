@@ -142,7 +142,8 @@ final class ScriptedWorker implements MessageHandler {
                                 droppingOperators,
                                 SourcePosition.countPartitions(startPositions, source)))
                         .toList(),
-                broadcasts);
+                broadcasts,
+                0);
     }
 
     @Override

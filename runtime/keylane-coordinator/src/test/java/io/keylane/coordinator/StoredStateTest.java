@@ -3,9 +3,11 @@ package io.keylane.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.state.ImportNames;
+import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.NodeEndpoint;
@@ -16,6 +18,7 @@ import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.protocol.message.EditMessage.StagedEdit;
 import io.keylane.protocol.runtime.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,6 +137,44 @@ final class StoredStateTest {
                 .isEqualTo(cluster.getJob().getCompleted().epoch());
     }
 
+    @Test
+    void listsCommitsOfImportAndEditButNotAsLastCheckpoint() {
+        ScriptedCluster.WORKER_NAMES.forEach(cluster::crashNode);
+        cluster.runForMillis(5000);
+        CheckpointId replaced = cluster.getJob().getCompleted();
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of(), 0);
+        commitEdit(plan, ImportNames.toImportName("job"));
+        runImport(1, replaced, 500);
+        CheckpointId imported = cluster.getJob().getCompleted();
+        cluster.runForMillis(30_000);
+
+        commitEdit(null, "job");
+
+        assertThat(cluster.getCheckpoints())
+                .extracting(CheckpointSummary::identifier)
+                .containsExactly(
+                        imported.toString(), cluster.getJob().getCompleted().toString());
+        assertThat(cluster.getStatus().lastCheckpoint()).isNull();
+    }
+
+    /** Commits one epoch of an editor of {@code editedName}. */
+    private void commitEdit(ImportPlan plan, String editedName) {
+        long editorId = plan == null ? 2 : 1;
+        sendEditRequests(new EditRequest("job", editorId, plan, 0, 0, null, null, null));
+        JobRecord job = cluster.log.getCommittedState().findJob(editedName);
+        var staged =
+                new StagedEdit(job.getCompleted().epoch() + 1, job.placement().version(), "", null);
+        sendEditRequests(new EditRequest(
+                "job", editorId, plan, job.jobId(), job.attempt().number(), staged, null, null));
+    }
+
+    private void sendEditRequests(EditRequest request) {
+        for (int requestCount = 0; requestCount < 10; requestCount++) {
+            cluster.getLeader().handleMessage("tool", request);
+            cluster.runForMillis(100);
+        }
+    }
+
     /** Sends the requests of an import that replaces the job. With {@code checked}, they ask for its last commit. */
     private void runImport(int attempt, CheckpointId checked, long durationMillis) {
         var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of(), 0);
@@ -207,11 +248,7 @@ final class StoredStateTest {
     private void sendImportRequests(long editorId, int discardedJobId) {
         var plan = new ImportPlan(
                 "instance-" + editorId, 4, List.of(), StateCatalog.EMPTY, false, null, Map.of(), discardedJobId);
-        for (int requestCount = 0; requestCount < 10; requestCount++) {
-            cluster.getLeader()
-                    .handleMessage("tool", new EditRequest("imported", editorId, plan, 0, 0, null, null, null));
-            cluster.runForMillis(100);
-        }
+        sendEditRequests(new EditRequest("imported", editorId, plan, 0, 0, null, null, null));
     }
 
     @Test

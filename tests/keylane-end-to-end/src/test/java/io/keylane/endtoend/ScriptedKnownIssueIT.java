@@ -20,8 +20,6 @@ class ScriptedKnownIssueIT {
     @KnownIssue("The README's known issues describe each id.")
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
-            listed-8, listed/unassigned_worker_resumes_stopped_job.py
-            gateway-15, gateway/lookup_names_unlisted_checkpoint.py
             """)
     void failsToKeepPromise(String bugId, String script, @TempDir Path directory) throws Exception {
         Path root = Path.of(System.getProperty("keylane.root")).normalize();

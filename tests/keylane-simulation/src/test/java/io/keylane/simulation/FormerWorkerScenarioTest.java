@@ -9,8 +9,10 @@ import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.storage.runtime.StorageSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A worker process returns that only an earlier leader has known. */
+/** A worker process returns that the leader which has stopped the job has not known. */
 final class FormerWorkerScenarioTest {
     private static final WorkerSettings WORKER = WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24));
 
@@ -33,6 +35,49 @@ final class FormerWorkerScenarioTest {
         assertStateAfterDelay(JobState.STOPPED);
 
         cluster.startWorker("worker-0", WORKER);
+        assertStateAfterDelay(JobState.RUNNING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void staysStoppedWhenUnassignedProcessReturns(boolean changesLeaderBeforeStop, boolean changesLeaderAfterStop) {
+        cluster.startWorker("worker-0", WORKER);
+        assertStateAfterDelay(JobState.RUNNING);
+        Interceptor isolation = (sender, receiver, message) ->
+                sender.equals("worker-1") || receiver.equals("worker-1") ? null : message;
+        cluster.simulation.getNetwork().addInterceptor(isolation);
+        cluster.startWorker("worker-1", WORKER);
+        if (changesLeaderBeforeStop) {
+            cluster.changeLeader();
+        }
+        assertStateAfterDelay(JobState.RUNNING);
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone);
+        if (changesLeaderAfterStop) {
+            cluster.changeLeader();
+        }
+        assertStateAfterDelay(JobState.STOPPED);
+
+        cluster.simulation.getNetwork().removeInterceptor(isolation);
+        assertStateAfterDelay(JobState.STOPPED);
+
+        cluster.startWorker("worker-1", WORKER);
+        assertStateAfterDelay(JobState.RUNNING);
+    }
+
+    @Test
+    void resumesForProcessThatStartsAtOnceAndReachesOnlyNextLeader() {
+        cluster.startWorker("worker-0", WORKER);
+        assertStateAfterDelay(JobState.RUNNING);
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone);
+        Interceptor isolation = (sender, receiver, message) -> sender.equals("worker-1") ? null : message;
+        cluster.simulation.getNetwork().addInterceptor(isolation);
+        cluster.startWorker("worker-1", WORKER);
+        assertStateAfterDelay(JobState.STOPPED);
+        cluster.changeLeader();
+        assertStateAfterDelay(JobState.STOPPED);
+
+        cluster.simulation.getNetwork().removeInterceptor(isolation);
+
         assertStateAfterDelay(JobState.RUNNING);
     }
 

@@ -149,7 +149,7 @@ final class AttemptScheduler {
                                 .mapToLong(session -> session.incarnation))
                 .distinct()
                 .toArray();
-        return new Lifecycle.FormerWorkers(knownIncarnations, !awaitsExcludedWorker);
+        return new Lifecycle.FormerWorkers(knownIncarnations, !awaitsExcludedWorker, 0);
     }
 
     /** Returns the start of the next attempt, a halt if its input was replaced, or null if none is due. */

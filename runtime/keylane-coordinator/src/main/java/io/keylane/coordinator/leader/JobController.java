@@ -408,15 +408,22 @@ final class JobController {
                 && stopRequests.hasRequest()
                 && !stopRequests.isOnlyForImport()
                 && !(job.lifecycle().formerWorkers().includesAllAssigned()
+                        && job.lifecycle().formerWorkers().stopEpochMillis() != 0
                         && workers.getSessions().stream().allMatch(session -> session.isKnownTo(job)));
     }
 
     private Change planRenewedStop(JobRecord job) {
         // Only an earlier leader may have known some of the processes that the current halt lists.
-        Lifecycle renewed = new Lifecycle.StoppedByRequest(scheduler
-                .listFormerWorkers(job)
+        Lifecycle renewed = new Lifecycle.StoppedByRequest(listStoppedWorkers(job)
                 .addIncarnations(job.lifecycle().formerWorkers().incarnations()));
         return HaltJob.renewStop(job, renewed);
+    }
+
+    /** Without a request, all workers have left, and their successors may have started earlier. */
+    private Lifecycle.FormerWorkers listStoppedWorkers(JobRecord job) {
+        return scheduler
+                .listFormerWorkers(job)
+                .withStopTime(stopRequests.hasRequest() ? context.environment.getEpochMillis() : 0);
     }
 
     private @Nullable Change planDeletion() {
@@ -463,7 +470,7 @@ final class JobController {
         return new HaltJob(
                 stopRequests.isOnlyForImport()
                         ? new Lifecycle.StoppedForImport()
-                        : new Lifecycle.StoppedByRequest(scheduler.listFormerWorkers(job)),
+                        : new Lifecycle.StoppedByRequest(listStoppedWorkers(job)),
                 List.of(),
                 streams);
     }

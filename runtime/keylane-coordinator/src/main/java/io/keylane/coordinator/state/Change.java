@@ -329,12 +329,18 @@ public sealed interface Change {
         }
     }
 
-    /** The commit point of an editor's epochs, which have no output and move no source. */
+    /**
+     * The commit point of an editor's epochs, which have no output and move no source.
+     *
+     * @param epochMillis null in the entries of releases before 0.5.0, whose histories omit the commit
+     */
     record CommitEdit(
             CheckpointId checkpoint,
             int placementVersion,
             String progress,
-            @Nullable Long maxWatermark) implements JobUpdate {
+            @Nullable Long maxWatermark,
+            @Nullable Long epochMillis)
+            implements JobUpdate {
         @Override
         public boolean advancesJob(JobRecord job) {
             return job.permitsCommit(checkpoint, placementVersion, false);
@@ -353,6 +359,7 @@ public sealed interface Change {
      * @param replacedCheckpoint the checkpoint of the replaced job against which the import has checked its output
      * @param commandSchemas as in the import's plan
      * @param origin null in the entries of releases before 0.5.0
+     * @param epochMillis likewise
      */
     record FinishImport(
             boolean replacesJob,
@@ -365,7 +372,8 @@ public sealed interface Change {
             @Nullable CheckpointId replacedCheckpoint,
             List<StateSchema> commandSchemas,
             List<SkippedRecord> skippedRecords,
-            @Nullable ImportOrigin origin)
+            @Nullable ImportOrigin origin,
+            @Nullable Long epochMillis)
             implements Change {
         @Override
         public <R> R accept(Visitor<R> visitor) {

@@ -5,6 +5,7 @@ import io.keylane.coordinator.state.StoredCheckpoint.Outcome;
 import io.keylane.coordinator.state.StoredCheckpoint.SourceOffset;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.HistoryPosition;
+import io.keylane.protocol.SourcePosition;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -47,12 +48,12 @@ public final class CheckpointHistory {
         return findCompleted(0);
     }
 
-    /** Returns the completed checkpoint that {@code laterCount} completed ones follow. */
+    /** Returns the completed checkpoint that {@code laterCount} completed ones follow. Only those of workers count. */
     public @Nullable StoredCheckpoint findCompleted(int laterCount) {
         int remainingCount = laterCount;
         for (Iterator<StoredCheckpoint> iterator = summaries.descendingIterator(); iterator.hasNext(); ) {
             StoredCheckpoint summary = iterator.next();
-            if (summary.outcome() == Outcome.COMPLETED && remainingCount-- == 0) {
+            if (summary.outcome() == Outcome.COMPLETED && !summary.isEdit() && remainingCount-- == 0) {
                 return summary;
             }
         }
@@ -71,6 +72,30 @@ public final class CheckpointHistory {
                     updated.recoveryPoint(),
                     completion.checkpoint().equals(previous.getCompleted()),
                     updated.attempt().getContinuedAttempt()));
+        } else if (update instanceof Change.CommitEdit commit) {
+            recordEdit(updated, commit.epochMillis());
+        }
+    }
+
+    /** Lists the last commit of {@code job}, which a command has made, because lookups and exports name it. */
+    void recordEdit(JobRecord job, @Nullable Long epochMillis) {
+        CheckpointId checkpoint = job.getCompleted();
+        if (epochMillis != null && !checkpoint.equals(CheckpointId.INITIAL)) {
+            addSummary(new StoredCheckpoint(
+                    checkpoint.toString(),
+                    checkpoint.attempt(),
+                    checkpoint.epoch(),
+                    Outcome.COMPLETED,
+                    0,
+                    epochMillis,
+                    epochMillis,
+                    listOffsets(job.recoveryPoint().positions()),
+                    "",
+                    job.recoveryPoint().epochOffset(),
+                    false,
+                    job.recoveryPoint().findLoggedVector() != null,
+                    0,
+                    true));
         }
     }
 
@@ -100,6 +125,12 @@ public final class CheckpointHistory {
         }
     }
 
+    private static List<SourceOffset> listOffsets(List<SourcePosition> positions) {
+        return positions.stream()
+                .map(position -> new SourceOffset(position.source(), position.partition(), position.offset()))
+                .toList();
+    }
+
     private static StoredCheckpoint summarizeCompletion(
             CompleteCheckpoint completion, RecoveryPoint point, boolean isPartial, int continuedAttempt) {
         long epochOffset = point.epochOffset();
@@ -112,13 +143,12 @@ public final class CheckpointHistory {
                 completion.durationMillis(),
                 completion.triggerEpochMillis(),
                 completion.completionEpochMillis(),
-                completion.positions().stream()
-                        .map(position -> new SourceOffset(position.source(), position.partition(), position.offset()))
-                        .toList(),
+                listOffsets(completion.positions()),
                 "",
                 epochOffset,
                 isPartial,
                 point.findLoggedVector() != null,
-                continuedAttempt);
+                continuedAttempt,
+                false);
     }
 }

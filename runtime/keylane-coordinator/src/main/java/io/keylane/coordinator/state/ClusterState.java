@@ -292,7 +292,9 @@ public final class ClusterState {
         if (finish.highestReportedAttempt() > 0) {
             retiredAttempts.merge(jobName, finish.highestReportedAttempt(), Math::max);
         }
-        addJob(imported.finishImport(finish, getRetiredAttempt(jobName)), List.of());
+        JobRecord finished = imported.finishImport(finish, getRetiredAttempt(jobName));
+        addJob(finished, List.of());
+        getHistory(jobName).recordEdit(finished, finish.epochMillis());
         if (finish.origin() != null) {
             savepoints = savepoints.addLink(new InstanceLink(jobName, imported.instanceId(), finish.origin()));
         }

@@ -45,9 +45,10 @@ public sealed interface Lifecycle {
      *
      * @param includesAllAssigned whether no process that has had an assignment resumes it either. The leader that halts a job
      *     does not know the processes that an earlier leader has given up.
+     * @param stopEpochMillis the leader's time of a requested stop, or 0. No process that has started before it resumes the job.
      */
-    record FormerWorkers(long[] incarnations, boolean includesAllAssigned) {
-        static final FormerWorkers NONE = new FormerWorkers(new long[0], false);
+    record FormerWorkers(long[] incarnations, boolean includesAllAssigned, long stopEpochMillis) {
+        static final FormerWorkers NONE = new FormerWorkers(new long[0], false, 0);
 
         public boolean includesProcess(long incarnation, boolean hasHadAssignment) {
             return (includesAllAssigned && hasHadAssignment)
@@ -59,7 +60,12 @@ public sealed interface Lifecycle {
                     LongStream.concat(Arrays.stream(incarnations), Arrays.stream(added))
                             .distinct()
                             .toArray(),
-                    includesAllAssigned);
+                    includesAllAssigned,
+                    stopEpochMillis);
+        }
+
+        public FormerWorkers withStopTime(long epochMillis) {
+            return new FormerWorkers(incarnations, includesAllAssigned, epochMillis);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
  * @param epoch the lowest epoch of any worker
  * @param epochOffset see {@link RecoveryPoint}
  * @param continuedAttempt the first attempt that {@code attempt} continues, or 0
+ * @param isEdit whether a command has committed it, and no worker
  */
 public record StoredCheckpoint(
         String identifier,
@@ -24,7 +25,8 @@ public record StoredCheckpoint(
         long epochOffset,
         boolean isPartial,
         boolean isUnaligned,
-        int continuedAttempt) {
+        int continuedAttempt,
+        boolean isEdit) {
     HistoryPosition getPosition() {
         return new HistoryPosition(new CheckpointId(attempt, epoch), isPartial ? epoch + epochOffset : 0);
     }
@@ -43,7 +45,8 @@ public record StoredCheckpoint(
                 epochOffset,
                 isPartial,
                 isUnaligned,
-                continuedAttempt);
+                continuedAttempt,
+                isEdit);
     }
 
     /** The ordinals are stored. */

@@ -17,7 +17,8 @@ public record StoredLifecycle(
         long[] knownIncarnations,
         boolean ignoresFormerWorkers,
         int replayFailureCount,
-        int stopRenewalCount) {
+        int stopRenewalCount,
+        long stopEpochMillis) {
     /** The ordinals are stored. */
     public enum Phase {
         ACTIVE,
@@ -66,11 +67,12 @@ public record StoredLifecycle(
                 workers.incarnations(),
                 workers.includesAllAssigned(),
                 replayFailureCount,
-                stopRenewalCount);
+                stopRenewalCount,
+                workers.stopEpochMillis());
     }
 
     Lifecycle decodeLifecycle() {
-        var workers = new Lifecycle.FormerWorkers(knownIncarnations, ignoresFormerWorkers);
+        var workers = new Lifecycle.FormerWorkers(knownIncarnations, ignoresFormerWorkers, stopEpochMillis);
         return switch (phase) {
             case ACTIVE -> new Lifecycle.Active(failure, failureCount);
             case BACKING_OFF -> new Lifecycle.BackingOff(Objects.requireNonNull(failure), failureCount);

@@ -53,6 +53,7 @@ class RecoveryPointTest {
                         null,
                         List.of(),
                         List.of(),
+                        null,
                         null));
     }
 }

@@ -72,7 +72,8 @@ final class SavepointRegistryTest {
                 null,
                 List.of(),
                 List.of(),
-                ImportOrigin.fromInstance("a"));
+                ImportOrigin.fromInstance("a"),
+                null);
         state.applyCommand(new Command(
                 importName, Objects.requireNonNull(state.findJob(importName)).revision(), finish));
 

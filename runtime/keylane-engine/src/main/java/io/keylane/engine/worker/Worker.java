@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class Worker implements MessageHandler {
     private final @Nullable GuestLane guest;
 
     private ControlMessage.WorkerRegistration registration;
+    private long firstRegistrationNanos;
     private @Nullable Attempt attempt;
     private @Nullable WarmUp warmUp;
     private int warmUpCount;
@@ -149,7 +151,8 @@ public final class Worker implements MessageHandler {
                 job.computeExchangeFingerprint(),
                 guest != null,
                 job.sources(),
-                job.broadcasts());
+                job.broadcasts(),
+                0);
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
@@ -164,7 +167,13 @@ public final class Worker implements MessageHandler {
         });
     }
 
+    private ControlMessage.WorkerRegistration createRegistration() {
+        long uptimeNanos = context.environment().getMainLoop().getNanos() - firstRegistrationNanos;
+        return registration.withUptime(TimeUnit.NANOSECONDS.toMillis(uptimeNanos));
+    }
+
     private void startRegistration() {
+        firstRegistrationNanos = context.environment().getMainLoop().getNanos();
         link.start();
         transport.setHandler(this);
         link.repeatAction(context.settings().reportIntervalNanos(), this::sendHeartbeat);
@@ -276,7 +285,7 @@ public final class Worker implements MessageHandler {
         } else if (message instanceof HealthMessage healthMessage) {
             health.handleMessage(healthMessage);
         } else if (message instanceof ControlMessage.RegistrationRequest) {
-            transport.sendMessage(senderName, registration);
+            transport.sendMessage(senderName, createRegistration());
         } else if (message instanceof ControlMessage.RegistrationRefusal refusal
                 && refusal.incarnation() == registration.incarnation()) {
             requiredSources = refusal.requiredSources();
@@ -529,7 +538,7 @@ public final class Worker implements MessageHandler {
         var resolved = attempt == null ? startOffsetLookup.pollOffsets(registration) : null;
         registration = Objects.requireNonNullElse(resolved, registration);
         if (link.findNewestDirective() == null || extended != null || resolved != null) {
-            link.sendToAll(registration);
+            link.sendToAll(createRegistration());
         }
         link.sendHeartbeat();
         telemetry.updateGauges();

@@ -61,6 +61,7 @@ public sealed interface ControlMessage extends Message {
      * @param exchangeFingerprint equal on workers that can read each other's exchanged records
      * @param hasLocalRecovery whether the process can continue its lane and run a guest; see {@link LaneTable}
      * @param sources all that the version declares, also those without a partition
+     * @param uptimeMillis the monotonic time since the process first tried to register; 0 from releases before 0.5.0
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -81,7 +82,8 @@ public sealed interface ControlMessage extends Message {
             String exchangeFingerprint,
             boolean hasLocalRecovery,
             List<DeclaredSource> sources,
-            List<BroadcastIdentity> broadcasts)
+            List<BroadcastIdentity> broadcasts,
+            long uptimeMillis)
             implements ControlMessage {
         public List<String> listSourceNames() {
             return sources.stream().map(DeclaredSource::name).toList();
@@ -132,10 +134,19 @@ public sealed interface ControlMessage extends Message {
                     exchangeFingerprint,
                     hasLocalRecovery,
                     sources,
-                    broadcasts);
+                    broadcasts,
+                    uptimeMillis);
         }
 
         public WorkerRegistration withAssignment() {
+            return withProcessHistory(true, uptimeMillis);
+        }
+
+        public WorkerRegistration withUptime(long newUptimeMillis) {
+            return withProcessHistory(hasHadAssignment, newUptimeMillis);
+        }
+
+        private WorkerRegistration withProcessHistory(boolean hasAssignment, long newUptimeMillis) {
             return new WorkerRegistration(
                     endpoint,
                     incarnation,
@@ -148,14 +159,15 @@ public sealed interface ControlMessage extends Message {
                     sinkPartitionCounts,
                     alignedSources,
                     possiblyMovedSources,
-                    true,
+                    hasAssignment,
                     sequentialSources,
                     boundaries,
                     destinationId,
                     exchangeFingerprint,
                     hasLocalRecovery,
                     sources,
-                    broadcasts);
+                    broadcasts,
+                    newUptimeMillis);
         }
     }
 

@@ -486,6 +486,7 @@ public final class CheckpointTracker {
                 job.getEpochOffset(),
                 false,
                 false,
-                job.attempt().getContinuedAttempt());
+                job.attempt().getContinuedAttempt(),
+                false);
     }
 }

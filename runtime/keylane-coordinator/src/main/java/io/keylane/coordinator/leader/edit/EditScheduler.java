@@ -205,7 +205,8 @@ public final class EditScheduler {
                     new CheckpointId(request.attempt(), staged.epoch()),
                     staged.placementVersion(),
                     staged.progress(),
-                    staged.maxWatermark());
+                    staged.maxWatermark(),
+                    context.environment.getEpochMillis());
         }
         long[] watermarks = request.finalWatermarks();
         if (plan == null || watermarks == null) {
@@ -222,7 +223,8 @@ public final class EditScheduler {
                 request.replacedCheckpoint(),
                 plan.commandSchemas(),
                 plan.skippedRecords(),
-                plan.origin());
+                plan.origin(),
+                context.environment.getEpochMillis());
     }
 
     private @Nullable Editor findEditor() {

@@ -33,6 +33,7 @@ public final class WorkerRegistry {
     public final WorkerTimeouts timeouts;
     private final Map<String, WorkerSession> sessions = new TreeMap<>();
     private final ReplacedWorkers replacedWorkers;
+    private final StopTime stopTime;
 
     /** The stored state that all admitted processes can read. */
     private StateCatalog admissionCatalog = StateCatalog.EMPTY;
@@ -41,6 +42,7 @@ public final class WorkerRegistry {
         this.context = context;
         this.timeouts = new WorkerTimeouts(context);
         this.replacedWorkers = new ReplacedWorkers(context);
+        this.stopTime = new StopTime(context.environment);
     }
 
     /** Gives the workers of an attempt that another leader has started a full timeout to report. */
@@ -75,6 +77,7 @@ public final class WorkerRegistry {
         }
         session.registration = registration;
         session.isReplayTool = isReplayTool;
+        stopTime.recordStart(session, registration);
         recordMessage(session);
         return session;
     }
@@ -194,6 +197,9 @@ public final class WorkerRegistry {
 
     /** Withdraws the admission of dead processes, and admits or refuses the waiting ones. */
     public void updateAdmissions(@Nullable JobRecord job) {
+        if (job != null) {
+            stopTime.markEarlierProcesses(job, sessions.values());
+        }
         if (job != null && !job.storedCatalog().equals(admissionCatalog)) {
             admissionCatalog = job.storedCatalog();
             // The last checkpoint of a replaced version may complete after its successor was admitted.

@@ -35,6 +35,11 @@ public final class WorkerSession {
     /** When the process registered, or returned after it was dead. */
     public long arrivalNanos;
 
+    /** See {@link StopTime}. */
+    long startNanos = Long.MAX_VALUE;
+
+    boolean precedesStop;
+
     public long lastDirectiveNanos;
 
     /** When it was last sent an assignment, or -1. */
@@ -73,9 +78,10 @@ public final class WorkerSession {
 
     /** Returns whether the process ran before {@code job} stopped or failed, and so does not resume it. */
     public boolean isKnownTo(JobRecord job) {
-        return job.getWorkerLifecycle()
-                .formerWorkers()
-                .includesProcess(incarnation, registration != null && registration.hasHadAssignment());
+        return precedesStop
+                || job.getWorkerLifecycle()
+                        .formerWorkers()
+                        .includesProcess(incarnation, registration != null && registration.hasHadAssignment());
     }
 
     /** A registration may be older than the process's first assignment. */
