@@ -16,7 +16,7 @@ A model that wrote none of them tested elastic-1, elastic-3 to -9, known4-16 and
 - known4-28: the seed is back in its former list. It passes for other reasons than a fix, so the test that counts scans remains the real guard.
 - known4-29 to -31 are stricter than before. For known4-30, one rollback still excuses the restarts of all later moves.
 - `CheckpointOffsets` is stricter, and the checkers of `tests/repro` and the planted bug of the floor are as strict.
-- The simulation's `LookupReader` is slightly weaker for elastic jobs. Its minimum is now the identifier that the client computes, and no longer the shard's own epoch.
+- The simulation's `LookupReader` had become weaker for elastic jobs: it compared only the identifiers that the client computes. It compares a shard's own commits again.
 
 ## Not tried
 

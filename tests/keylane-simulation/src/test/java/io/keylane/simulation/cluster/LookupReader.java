@@ -112,11 +112,12 @@ public final class LookupReader {
                 selectIds.apply(collectionKinds),
                 random.nextBoolean() ? 2 : 1000,
                 new byte[0]);
-        HistoryPosition minimum = passesCheckpoint
+        KeyState floorState = passesCheckpoint
                         && previousState != null
                         && previousState.view().getVersion().hasSameJob(view.getVersion())
-                ? previousState.getPosition()
-                : HistoryPosition.INITIAL;
+                ? previousState
+                : null;
+        HistoryPosition minimum = floorState == null ? HistoryPosition.INITIAL : floorState.getPosition();
         return client.readKeys(new Lookup(
                         view,
                         keys.stream().map(key -> key.getBytes(UTF_8)).toList(),
@@ -125,9 +126,24 @@ public final class LookupReader {
                 .thenApply(states -> {
                     IntStream.range(0, keys.size())
                             .forEach(index -> checkState(keys.get(index), states.get(index), minimum));
+                    if (floorState != null) {
+                        states.forEach(state -> checkShardCommit(state, floorState));
+                    }
                     previousState = states.get(random.nextInt(states.size()));
                     return states;
                 });
+    }
+
+    /** Does not depend on the identifiers that the client computes. */
+    private static void checkShardCommit(KeyState state, KeyState floorState) {
+        if (state.shard() == floorState.shard() && floorState.getCheckpoint().isAfter(state.getCheckpoint())) {
+            throw new PromiseViolation(
+                    P2,
+                    "A lookup with minimum=%s returned commit=%s of its shard, which was at commit=%s",
+                    floorState.getPosition(),
+                    state.getCheckpoint(),
+                    floorState.getCheckpoint());
+        }
     }
 
     private void checkState(String key, KeyState state, HistoryPosition minimum) {
