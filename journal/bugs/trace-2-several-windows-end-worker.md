@@ -9,9 +9,26 @@
 **Fix.** `PointReadLimit` pauses a task's other keys while its callbacks hold more reads than its share of an eighth of the heap. The holders wait only for storage, so they always finish.
 Both workloads now finish with exact output and no exit. The deletes of the windows still cost [one rollback](known-16-rollback-of-a-burst.md).
 
-**What remains.** The number of reads is known only when a callback has run, so each task can exceed its share by one record or timer. Windows on several tasks that are each near the limit of one timer can still fill the heap.
-Reads are not counted while their callback waits for a scan or an external call, because a scan can depend on a paused key. No fix was attempted for either.
+That left three gaps: each task could exceed its share by one window, reads were not counted during a call or a scan, and an invocation that held 16 reads was never paused.
+Eight windows of 400,000 records on four tasks still ended a worker of 320 MiB.
 
-**Test.** `PointReadLimitTest.boundsReadsOfAllKeysOfTask`. `failsToBoundReadsOfOneLargeRecordPerTask` and `failsToBoundReadsOfCallbacksThatAwaitCall` are the expected failures.
+**Second fix.**
 
-**Cost.** A few comparisons per callback. Above the limit, cheap keys also wait for the holders' reads. Not measured.
+- The invocations that exceed a task's share also hold their reads in the worker's `PointReadBudget`. While that is exhausted, all tasks pause their other keys.
+- Windows fire on all threads at once, so a pause before the callback is too late. A running callback blocks its thread unless that thread has the largest holder.
+- Reads count during calls and scans. Only the oldest charged invocation and the oldest scan continue, which suffices for progress.
+
+On real processes, those eight windows now give exact results without a restart.
+
+| Rejected | Reason |
+|---|---|
+| Abort the callback, and repeat it later | It may have changed objects that it shares with its body. |
+| End the attempt, as for [large writes](known-39-several-large-records.md) | Reads are released without a checkpoint, so waiting suffices. |
+| Let the oldest holder continue | After its release, a blocked one would grow beside a larger, younger one. |
+| Block for a holder that waits for a scan | It may need the `LargeReadPermit` of the blocked thread. |
+
+**What remains.** Each task's oldest reader of a page is never paused, and no thread blocks for a holder that waits for a scan. So callbacks that combine a page with nearly a heap of point reads can still overlap on several tasks.
+
+**Test.** `PointReadLimitTest`: before the second fix, six cases held 16,000 to 52,000 reads of a heap of 8,000. `PointReadBudgetTest` covers the blocking. `failsToBoundReadsOfOneLargeRecordPerTaskThatHoldsPage` is the expected failure.
+
+**Cost.** A volatile read per callback, and a set entry per invocation with 16 reads. Large windows fire one after another, and cheap keys of all tasks wait for them. Not measured.

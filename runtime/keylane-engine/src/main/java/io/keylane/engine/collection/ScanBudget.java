@@ -135,6 +135,11 @@ public final class ScanBudget {
         return new Reservation();
     }
 
+    /** Returns the reservation that must continue for the others to be admitted. */
+    public @Nullable Reservation findOldestReservation() {
+        return reservations.isEmpty() ? null : reservations.iterator().next();
+    }
+
     public long getMaxPageBytes() {
         return maxPageBytes;
     }

@@ -22,6 +22,9 @@ public final class EffectBudget {
     /** The heap that a point read needs, with its response and a write of the same entry. */
     private static final int READ_HEAP_BYTES = 320;
 
+    /** The tasks' shares of point reads sum to this fraction of the heap, and so does the {@link PointReadBudget}. */
+    private static final int READ_SHARE_DIVISOR = 8;
+
     /** Keeps a segment far below the longest array. */
     public static final int MAX_WRITE_BYTES = 1 << 30;
 
@@ -33,6 +36,7 @@ public final class EffectBudget {
     private final int taskCount;
     private final LargeReadPermit largeReadPermit = new LargeReadPermit();
     private final AtomicLong usedBytes;
+    private final PointReadBudget pointReads;
     private @Nullable LargeRecordBudget largeRecords;
 
     public EffectBudget(long maxBytes, int taskCount) {
@@ -40,10 +44,11 @@ public final class EffectBudget {
     }
 
     public EffectBudget(long maxBytes, int taskCount, long heapBytes) {
-        this(maxBytes, taskCount, heapBytes, new AtomicLong());
+        this(maxBytes, taskCount, heapBytes, new AtomicLong(), new PointReadBudget(heapBytes / READ_HEAP_BYTES / READ_SHARE_DIVISOR));
     }
 
-    private EffectBudget(long maxBytes, int taskCount, long heapBytes, AtomicLong usedBytes) {
+    private EffectBudget(long maxBytes, int taskCount, long heapBytes, AtomicLong usedBytes, PointReadBudget pointReads) {
+        this.pointReads = pointReads;
         this.usedBytes = usedBytes;
         this.heapBytes = heapBytes;
         this.maxBytes = maxBytes;
@@ -52,7 +57,7 @@ public final class EffectBudget {
 
     /** Returns the budget of a second lane in the same heap. The bytes of both count toward one limit. */
     public EffectBudget createGuestBudget() {
-        return new EffectBudget(maxBytes, taskCount, heapBytes, usedBytes);
+        return new EffectBudget(maxBytes, taskCount, heapBytes, usedBytes, pointReads);
     }
 
     /** Returns the budget of a new attempt of the worker {@code workerIndex}. */
@@ -99,7 +104,7 @@ public final class EffectBudget {
 
     /** Returns the point reads of unfinished callbacks above which a task starts no other callback. */
     public long getTaskReadCount() {
-        return getMaxReadCount() / taskCount / 8;
+        return getMaxReadCount() / taskCount / READ_SHARE_DIVISOR;
     }
 
     /** Returns what {@code entryCount} entries add to their serialized size in the budgets, which allow for two copies of each byte. */
@@ -115,6 +120,10 @@ public final class EffectBudget {
     /** Returns the most output of one record. The outbox, its compression and a message each hold a copy. */
     public long getMaxOutputBytes() {
         return heapBytes / 6;
+    }
+
+    public PointReadBudget getPointReadBudget() {
+        return pointReads;
     }
 
     public LargeReadPermit getLargeReadPermit() {

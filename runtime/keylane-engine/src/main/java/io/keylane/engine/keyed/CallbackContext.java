@@ -35,8 +35,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     private final ByteWriter valueWriter = new ByteWriter();
     private final long smallEffectBytes;
 
-    CallbackContext(StateLoader loader, FunctionServices services, ActiveCall activeCall) {
-        super(loader, services, activeCall);
+    CallbackContext(StateLoader loader, FunctionServices services, PointReadLimit readLimit, ActiveCall activeCall) {
+        super(loader, services, readLimit, activeCall);
         smallEffectBytes = WriteSet.computeSmallBytes(services.budget, services.largeRecords);
     }
 

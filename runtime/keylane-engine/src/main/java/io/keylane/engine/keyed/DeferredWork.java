@@ -27,6 +27,7 @@ final class DeferredWork implements Callback<Object> {
     private int completePageCount;
     private long completePageBytes;
     private int runningCallCount;
+    private boolean awaitsScan;
     private @Nullable Callback<Object> nextCallback;
 
     DeferredWork(Invocation invocation, StateLoader loader, FunctionServices services) {
@@ -41,6 +42,14 @@ final class DeferredWork implements Callback<Object> {
             reservation = services.collections.getScanBudget().createReservation();
         }
         return reservation;
+    }
+
+    ScanBudget.@Nullable Reservation findReservation() {
+        return reservation;
+    }
+
+    boolean awaitsScan() {
+        return awaitsScan;
     }
 
     void addPageRead(PageRead<?, ?> read) {
@@ -106,6 +115,7 @@ final class DeferredWork implements Callback<Object> {
             return;
         }
         CallbackContext context = (CallbackContext) keyContext;
+        awaitsScan = false;
         startCalls();
         if (completePageReads() && invocation.outstandingReadCount == 0) {
             aggregates.forEach(aggregate -> aggregate.writeAccumulator(context));
@@ -141,7 +151,7 @@ final class DeferredWork implements Callback<Object> {
             if (!pageReads
                     .get(completePageCount)
                     .readEntries(invocation.expiryWatermark, completePageBytes, this::finishWait)) {
-                invocation.outstandingReadCount++;
+                beginScanWait();
                 return false;
             }
             completePageBytes += pageReads.get(completePageCount).getEntryBytes();
@@ -159,13 +169,18 @@ final class DeferredWork implements Callback<Object> {
         while (!clears.isEmpty()) {
             // It deletes expired elements too. Those that storage still has would return if the watermark is lowered.
             if (!clears.get(clears.size() - 1).writeDeletes(Long.MIN_VALUE, this::finishWait)) {
-                invocation.outstandingReadCount++;
+                beginScanWait();
                 return false;
             }
             clears.remove(clears.size() - 1);
             loader.reportFetchedBytes(invocation, getReservation().takeScannedBytes());
         }
         return true;
+    }
+
+    private void beginScanWait() {
+        invocation.outstandingReadCount++;
+        awaitsScan = true;
     }
 
     private void finishWait() {

@@ -116,7 +116,6 @@ final class FetchBatch implements ReadBatch {
     private void awaitRead(int readIndex) {
         Invocation invocation = getRead(readIndex).invocation;
         isAwaited[readIndex] = true;
-        invocation.outstandingFetchCount++;
         invocation.outstandingReadCount++;
     }
 

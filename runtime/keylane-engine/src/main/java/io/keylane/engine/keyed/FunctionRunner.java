@@ -21,11 +21,11 @@ final class FunctionRunner {
     /** If false, a body runs only once its invocation owns the key. */
     boolean isPrefetchEnabled = true;
 
-    FunctionRunner(StateLoader loader, FunctionServices services, OutboxTarget outboxTarget) {
+    FunctionRunner(StateLoader loader, FunctionServices services, PointReadLimit readLimit, OutboxTarget outboxTarget) {
 
         this.outboxTarget = outboxTarget;
-        bodyReader = new RequestReader(loader, services, activeBody);
-        context = new CallbackContext(loader, services, outboxTarget.activeCallback);
+        bodyReader = new RequestReader(loader, services, readLimit, activeBody);
+        context = new CallbackContext(loader, services, readLimit, outboxTarget.activeCallback);
         counter = services.counter;
     }
 

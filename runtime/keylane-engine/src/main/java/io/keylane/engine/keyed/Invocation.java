@@ -95,8 +95,6 @@ public final class Invocation {
     /** The fetches, scans and external calls that the next callback waits for. */
     int outstandingReadCount;
 
-    int outstandingFetchCount;
-
     @Nullable
     StateRead<?> lastRead;
 

@@ -39,6 +39,9 @@ public final class KeyedExecutor {
         /** A read has returned or a key has become ready, so more work may be able to run. */
         void handleProgress();
 
+        /** Like {@link #handleProgress}, for the point reads of another task. Any thread may call it. */
+        default void handleReleasedReads() {}
+
         /** A record has arrived, or a timer has become due. */
         default void handleStartedRecord(Invocation invocation) {}
 
@@ -98,9 +101,10 @@ public final class KeyedExecutor {
         pendingWork = new PendingWork(flows, listener);
         loader = new StateLoader(
                 cache, client, listener::handleProgress, this::handleReadsComplete, pendingWork::addLargeRead);
-        runner = new FunctionRunner(loader, services, outboxTarget);
+        readLimit = new PointReadLimit(
+                services.budget, services.collections.getScanBudget(), listener::handleReleasedReads);
+        runner = new FunctionRunner(loader, services, readLimit, outboxTarget);
         runAhead = new RunAhead(loader, runner);
-        readLimit = new PointReadLimit(services.budget.getTaskReadCount());
         scheduler = new KeyScheduler(loader, readLimit, this::runStep);
         keyTimers = new KeyTimers(this, scheduler, timers, services, monitor, maxDeferredBytes);
         effects = new EffectApplier(cache, services.collections, keyTimers, loader, listener);
@@ -227,6 +231,11 @@ public final class KeyedExecutor {
 
     public long getFiredTimerCount() {
         return effects.getFiredTimerCount();
+    }
+
+    /** Releases what the task holds of the worker's budget for point reads. */
+    public void close() {
+        readLimit.close();
     }
 
     int getQueueLength(OperatorKey key) {

@@ -1,11 +1,22 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.engine.collection.ScanBudget;
+import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.PointReadBudget;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the point reads that the callbacks of a task hold together. A callback requests them after its admission, so above the
- * limit only the invocations that are charged may continue. Those own their keys and wait for nothing but point reads, so
- * they cannot depend on a paused key.
+ * task's share or the worker's {@link PointReadBudget}, only the oldest charged invocation and those that exceed the share
+ * alone may continue. They own their keys, and depend on another key only through the {@link ScanBudget}, whose oldest
+ * reservation therefore continues too.
  *
  * <p>Thread ownership: the task's loop.
  */
@@ -13,46 +24,122 @@ final class PointReadLimit {
     /** Fewer reads per invocation are bounded by the limit on pending records. */
     private static final int MIN_CHARGED_READ_COUNT = 16;
 
+    /** A running callback updates the worker's budget after this many reads. */
+    private static final int READS_PER_UPDATE = 256;
+
     private final long maxReadCount;
+    private final PointReadBudget workerBudget;
+    private final ScanBudget scanBudget;
+    private final Runnable onRelease;
 
-    /** They remain scheduled, so nothing else makes them ready. */
-    private final ArrayDeque<KeyQueue> pausedQueues = new ArrayDeque<>();
+    /** By {@link #getPauseKey}. They remain scheduled, so nothing else makes them ready. */
+    private final Map<Object, KeyQueue> pausedQueues = new LinkedHashMap<>();
 
+    /** The invocations that hold reads in {@code workerBudget}. */
+    private final Set<Invocation> largeReaders = new HashSet<>();
+
+    private final Set<Invocation> chargedInvocations = new LinkedHashSet<>();
     private long chargedReadCount;
 
-    PointReadLimit(long maxReadCount) {
-        this.maxReadCount = maxReadCount;
+    /** {@code onRelease} must lead to {@link #resumeQueues} on the task's loop; any thread may call it. */
+    PointReadLimit(EffectBudget budget, ScanBudget scanBudget, Runnable onRelease) {
+        maxReadCount = Math.max(MIN_CHARGED_READ_COUNT, budget.getTaskReadCount());
+        workerBudget = budget.getPointReadBudget();
+        this.scanBudget = scanBudget;
+        this.onRelease = onRelease;
     }
 
     /** Returns true if {@code invocation}, the next of {@code queue}, must wait for {@link #resumeQueues}. */
     boolean tryPauseQueue(KeyQueue queue, Invocation invocation) {
-        if (chargedReadCount <= maxReadCount || invocation.chargedReadCount > 0) {
+        if (invocation.chargedReadCount > maxReadCount || !mustPause()) {
             return false;
         }
-        pausedQueues.addLast(queue);
+        Object pauseKey = getPauseKey(invocation);
+        if (pauseKey.equals(findOldestChargedKey()) || pauseKey.equals(scanBudget.findOldestReservation())) {
+            return false;
+        }
+        pausedQueues.put(pauseKey, queue);
         return true;
     }
 
-    /** Follows a callback. A scan may need memory that a paused key holds. */
+    /** Follows each point read of a callback that owns its key. It may block; see {@link PointReadBudget}. */
+    void countRead(Invocation invocation) {
+        if (invocation.pointReadCount > maxReadCount && invocation.pointReadCount % READS_PER_UPDATE == 0) {
+            holdLargeReads(invocation);
+            workerBudget.awaitCapacity();
+        }
+    }
+
+    /** Follows a callback. */
     void chargeReads(Invocation invocation) {
-        boolean awaitsScanOrCall = invocation.outstandingReadCount > invocation.outstandingFetchCount;
-        releaseReads(invocation);
-        if (invocation.pointReadCount >= MIN_CHARGED_READ_COUNT && !awaitsScanOrCall) {
+        if (invocation.pointReadCount >= MIN_CHARGED_READ_COUNT) {
+            chargedInvocations.add(invocation);
+            chargedReadCount += invocation.pointReadCount - invocation.chargedReadCount;
             invocation.chargedReadCount = invocation.pointReadCount;
-            chargedReadCount += invocation.pointReadCount;
+        }
+        if (invocation.pointReadCount > maxReadCount) {
+            holdLargeReads(invocation);
         }
     }
 
     void releaseReads(Invocation invocation) {
+        if (invocation.chargedReadCount == 0) {
+            return;
+        }
+        chargedInvocations.remove(invocation);
+        if (invocation.chargedReadCount > maxReadCount) {
+            largeReaders.remove(invocation);
+            workerBudget.releaseReads(invocation);
+        }
         chargedReadCount -= invocation.chargedReadCount;
         invocation.chargedReadCount = 0;
     }
 
     void resumeQueues(ArrayDeque<KeyQueue> readyQueues, int maxQueueCount) {
-        for (int count = 0;
-                count < maxQueueCount && chargedReadCount <= maxReadCount && !pausedQueues.isEmpty();
-                count++) {
-            readyQueues.addLast(pausedQueues.removeFirst());
+        if (pausedQueues.isEmpty()) {
+            return;
         }
+        if (mustPause()) {
+            resumeQueue(findOldestChargedKey(), readyQueues);
+            resumeQueue(scanBudget.findOldestReservation(), readyQueues);
+            return;
+        }
+        Iterator<KeyQueue> iterator = pausedQueues.values().iterator();
+        for (int count = 0; count < maxQueueCount && iterator.hasNext(); count++) {
+            readyQueues.addLast(iterator.next());
+            iterator.remove();
+        }
+    }
+
+    void close() {
+        largeReaders.forEach(workerBudget::releaseReads);
+        largeReaders.clear();
+    }
+
+    /** Returns the invocation's scan reservation, or else the invocation. */
+    private static Object getPauseKey(Invocation invocation) {
+        Object reservation = invocation.deferredWork == null ? null : invocation.deferredWork.findReservation();
+        return reservation == null ? invocation : reservation;
+    }
+
+    /** Returns null while the worker's budget is exhausted, because its holders finish without this invocation. */
+    private @Nullable Object findOldestChargedKey() {
+        return chargedInvocations.isEmpty() || workerBudget.tryAwaitRelease(onRelease) ? null : getPauseKey(chargedInvocations.iterator().next());
+    }
+
+    private void resumeQueue(@Nullable Object pauseKey, ArrayDeque<KeyQueue> readyQueues) {
+        KeyQueue queue = pausedQueues.remove(pauseKey);
+        if (queue != null) {
+            readyQueues.addLast(queue);
+        }
+    }
+
+    private boolean mustPause() {
+        return chargedReadCount > maxReadCount || workerBudget.tryAwaitRelease(onRelease);
+    }
+
+    private void holdLargeReads(Invocation invocation) {
+        largeReaders.add(invocation);
+        workerBudget.holdReads(invocation, invocation.pointReadCount, invocation.deferredWork != null && invocation.deferredWork.awaitsScan());
     }
 }

@@ -29,12 +29,14 @@ class RequestReader implements StateReader {
     final StateLoader loader;
     final FunctionServices services;
     final ByteWriter keyWriter = new ByteWriter();
+    private final PointReadLimit readLimit;
     private final ActiveCall activeCall;
 
     /** See {@link AsyncEmission}. */
     boolean isHandlerRunning;
 
-    RequestReader(StateLoader loader, FunctionServices services, ActiveCall activeCall) {
+    RequestReader(StateLoader loader, FunctionServices services, PointReadLimit readLimit, ActiveCall activeCall) {
+        this.readLimit = readLimit;
         this.activeCall = activeCall;
         this.services = services;
         this.loader = loader;
@@ -188,10 +190,13 @@ class RequestReader implements StateReader {
     }
 
     private <V> StateFuture<V> requestEntry(BoundState<V> state, byte[] storageKey, int hash) {
-        SizeLimits.checkReadCount(++getInvocation().pointReadCount, services.budget.getMaxReadCount());
-
+        Invocation invocation = getInvocation();
+        SizeLimits.checkReadCount(++invocation.pointReadCount, services.budget.getMaxReadCount());
+        if (invocation.isCallbackRunning && !invocation.isShadow) {
+            readLimit.countRead(invocation);
+        }
         return loader.requestEntry(
-                getInvocation(), activeCall.findWriteSet(), storageKey, hash, state.valueSerializer(), state.ttl());
+                invocation, activeCall.findWriteSet(), storageKey, hash, state.valueSerializer(), state.ttl());
     }
 
     private void checkOutsideHandler() {

@@ -186,7 +186,6 @@ final class StateLoader {
             onLargeRead.accept(read.invocation, cellLength);
         }
         if (isAwaited) {
-            read.invocation.outstandingFetchCount--;
             finishWait(read.invocation);
         } else {
             onProgress.run();

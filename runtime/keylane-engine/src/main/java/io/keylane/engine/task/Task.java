@@ -174,6 +174,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             isRunning = false;
             parts.client.close();
             parts.overloads.close();
+            parts.executor.close();
             parts.state.collections.getScanBudget().releasePermit();
             parts.services.getCalls().close();
             parts.services.getBroadcasts().close();

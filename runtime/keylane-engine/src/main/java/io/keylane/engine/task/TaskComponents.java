@@ -138,6 +138,11 @@ final class TaskComponents {
         }
 
         @Override
+        public void handleReleasedReads() {
+            loop.execute(onProgress);
+        }
+
+        @Override
         public void handleLargeValue(Invocation invocation, long valueBytes, long fetchedBytes) {
             overloads.handleLargeValue(invocation, valueBytes, state.epochs.getIncompleteBytes(), fetchedBytes);
         }

@@ -1,0 +1,86 @@
+package io.keylane.engine.flow;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Bounds the point reads of those invocations of a worker that each exceed a task's share. While the budget is exhausted, no other
+ * invocation starts a callback. A callback that is already running can neither pause nor be repeated, so it blocks its thread.
+ *
+ * <p>Thread-safe. While the budget is not exhausted, {@link #tryAwaitRelease} costs one volatile read.
+ *
+ * <p>Invariant: the thread of the largest independent holder never blocks. So all waits end. A holder that waits for a scan is not
+ * independent, because it may need the {@code LargeReadPermit} of a blocked thread.
+ */
+public final class PointReadBudget {
+    private record Holding(Thread thread, long readCount, boolean awaitsScan) {}
+
+    private final long maxReadCount;
+    private final Map<Object, Holding> holdingsByHolder = new LinkedHashMap<>();
+    private final Set<Runnable> waiters = new LinkedHashSet<>();
+    private volatile long heldReadCount;
+
+    PointReadBudget(long maxReadCount) {
+        this.maxReadCount = maxReadCount;
+    }
+
+    /** Returns whether the budget is exhausted. If so, {@code onRelease} runs later, on any thread. */
+    public boolean tryAwaitRelease(Runnable onRelease) {
+        if (!isExhausted()) {
+            return false;
+        }
+        synchronized (this) {
+            if (isExhausted()) {
+                waiters.add(onRelease);
+            }
+            return isExhausted();
+        }
+    }
+
+    /** Sets the reads of {@code holder}, which belongs to the calling thread. */
+    public synchronized void holdReads(Object holder, long readCount, boolean awaitsScan) {
+        Holding previous = holdingsByHolder.put(holder, new Holding(Thread.currentThread(), readCount, awaitsScan));
+        heldReadCount = heldReadCount + readCount - (previous == null ? 0 : previous.readCount());
+        if (awaitsScan) {
+            notifyAll();
+        }
+    }
+
+    /** Blocks while the budget is exhausted and the largest independent holder belongs to another thread. */
+    public synchronized void awaitCapacity() {
+        try {
+            while (isExhausted() && isLargestHolderOnOtherThread()) {
+wait();
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    public synchronized void releaseReads(Object holder) {
+        Holding holding = holdingsByHolder.remove(holder);
+        if (holding != null) {
+            heldReadCount = heldReadCount - holding.readCount();
+            notifyAll();
+            if (!isExhausted()) {
+                waiters.forEach(Runnable::run);
+                waiters.clear();
+            }
+        }
+    }
+
+    private boolean isLargestHolderOnOtherThread() {
+        return holdingsByHolder.values().stream()
+                .filter(holding -> !holding.awaitsScan())
+                .max(Comparator.comparingLong(Holding::readCount))
+                .filter(holding -> !holding.thread().equals(Thread.currentThread()))
+                .isPresent();
+    }
+
+    private boolean isExhausted() {
+        return heldReadCount > maxReadCount;
+    }
+}

@@ -1,0 +1,63 @@
+package io.keylane.engine.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class PointReadBudgetTest {
+    private final PointReadBudget budget = new PointReadBudget(100);
+
+    @Test
+    void blocksSmallerHolderOfOtherThreadUntilRelease() throws InterruptedException {
+        budget.holdReads("large", 90, false);
+        Thread thread = startBlockedHolder();
+
+        budget.holdReads("large", 1000, false);
+        budget.awaitCapacity();
+        budget.releaseReads("large");
+
+        thread.join();
+    }
+
+    @Test
+    void unblocksThreadIfLargestHolderAwaitsScan() throws InterruptedException {
+        budget.holdReads("large", 90, false);
+        Thread thread = startBlockedHolder();
+
+        budget.holdReads("large", 90, true);
+
+        thread.join();
+        assertThat(budget.tryAwaitRelease(() -> {})).isTrue();
+    }
+
+    @Test
+    void notifiesWaiterOnceBudgetIsNoLongerExhausted() {
+        AtomicInteger notificationCount = new AtomicInteger();
+        Runnable waiter = notificationCount::incrementAndGet;
+        budget.holdReads("first", 60, false);
+        assertThat(budget.tryAwaitRelease(waiter)).isFalse();
+        budget.holdReads("second", 200, false);
+        assertThat(budget.tryAwaitRelease(waiter)).isTrue();
+
+        budget.releaseReads("first");
+        assertThat(notificationCount).hasValue(0);
+        budget.releaseReads("second");
+        assertThat(notificationCount).hasValue(1);
+    }
+
+    private Thread startBlockedHolder() throws InterruptedException {
+        Thread thread = new Thread(() -> {
+            budget.holdReads("small", 20, false);
+            budget.awaitCapacity();
+        });
+        thread.start();
+        while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+            Thread.sleep(1);
+        }
+        assertThat(thread.isAlive()).isTrue();
+        return thread;
+    }
+}
