@@ -424,15 +424,16 @@ class BackpressureScenarioTest {
         assertThat(getAttempt()).isEqualTo(1);
     }
 
-    @KnownIssue("known-43: an epoch has up to some dozen records, however slow the chained operator is.")
     @Test
-    void failsToCompleteCheckpointsInTimeBehindChainedCallsOfHalfSecond() {
-        callTime = Duration.ofMillis(500);
-        cluster.chainedFunction = new ScriptedFunction();
-        appendRecords(5000, "key-", "emit:call");
-        startWorkers(2);
-        cluster.runUntil(() -> callCount >= 40);
-        Duration gap = measureLongestCheckpointGap(() -> callCount >= 110);
+    void completesCheckpointsInTimeBehindChainedCallsOfHalfSecond() {
+        assertThat(measureGapBehindChainedCalls(Duration.ofMillis(500))).isLessThan(Duration.ofSeconds(5));
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @KnownIssue("known-43: each task that reads a partition may add a record to each epoch in flight.")
+    @Test
+    void failsToCompleteCheckpointsInTimeBehindChainedCallsOfAlmostOneSecond() {
+        Duration gap = measureGapBehindChainedCalls(Duration.ofMillis(900));
 
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(gap).isLessThan(Duration.ofSeconds(5)));
@@ -452,6 +453,15 @@ class BackpressureScenarioTest {
         cluster.runUntil(() -> cluster.getOutputs().size() == 600);
 
         assertThat(getAttempt()).isEqualTo(2);
+    }
+
+    private Duration measureGapBehindChainedCalls(Duration chainedCallTime) {
+        callTime = chainedCallTime;
+        cluster.chainedFunction = new ScriptedFunction();
+        appendRecords(5000, "key-", "emit:call");
+        startWorkers(2);
+        cluster.runUntil(() -> callCount >= 40);
+        return measureLongestCheckpointGap(() -> callCount >= 110);
     }
 
     /** Creates a lag at which due timers take precedence, and expects that all other partitions are still read. */

@@ -42,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the task's loop.
  */
 final class ChainedTask implements TaskInput {
-    /** A fragment runs one epoch while the next one is collected, and the window covers both. */
-    private static final int EPOCHS_PER_WINDOW = 2;
-
     private record SourceWatermark(long watermark, long idleLimit) {}
 
     private final StateClient client;
@@ -288,7 +285,7 @@ final class ChainedTask implements TaskInput {
         @Override
         public void setInputLimit(int flowIndex, long byteCount) {
             if (index > 0) {
-                listeners.get(index - 1).setInputLimit(flowIndex, EPOCHS_PER_WINDOW * byteCount);
+                listeners.get(index - 1).setInputLimit(flowIndex, byteCount);
             }
         }
 

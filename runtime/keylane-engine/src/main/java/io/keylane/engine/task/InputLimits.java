@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.flow.ChainedKeyLimit;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.ReadSlots;
@@ -17,6 +18,7 @@ final class InputLimits {
     private final long[] reportedLimitBytes;
     private final long[] reportedBufferBytes;
     private final ReadSlots readSlots;
+    private final ChainedKeyLimit chainedKeyLimit = new ChainedKeyLimit();
 
     InputLimits(TaskComponents parts) {
         this.parts = parts;
@@ -54,8 +56,11 @@ final class InputLimits {
                     flow != parts.flows.getTimerFlow() && flow.hasMadeCalls() && parts.executor.getBlockedCount() > 0);
             controller.setProvisionalLimit(parts.keyMonitor.computeProvisionalRecordLimit(flowIndex));
             long replayLimit = parts.overloads.computeRecordLimit(flowIndex);
-            long slowRecordLimit = Math.min(
-                    parts.keyMonitor.computeRecordLimit(flowIndex), flow.hasMadeCalls() ? callLimit : Long.MAX_VALUE);
+            long keyLimit = parts.keyMonitor.computeRecordLimit(flowIndex);
+            if (isChainedInput(flow)) {
+                keyLimit = chainedKeyLimit.updateRecordLimit(keyLimit, flow);
+            }
+            long slowRecordLimit = Math.min(keyLimit, flow.hasMadeCalls() ? callLimit : Long.MAX_VALUE);
             // Timers precede the sources, and so may claim the whole thread.
             flow.finishRound(
                     durationNanos,
@@ -72,6 +77,11 @@ final class InputLimits {
             hasHigherLimit |= controller.getLimitBytes() > oldLimitBytes;
         }
         return hasHigherLimit;
+    }
+
+    /** A keyed fragment gets all its records in its first flow. */
+    private boolean isChainedInput(InputFlow flow) {
+        return parts.isChained && !parts.isSourceFragment && flow.getIndex() == 0;
     }
 
     private long updateCallLimit() {
@@ -95,7 +105,7 @@ final class InputLimits {
     /** Reports nothing that lets senders continue while the task is paused, and no change of less than an eighth. */
     private void reportChanges(InputFlow flow) {
         boolean acceptsInput = parts.budgets.canReturnCredit(flow);
-        long limitBytes = flow.getController().getLimitBytes();
+        long limitBytes = isChainedInput(flow) ? chainedKeyLimit.computeWindowBytes(flow) : flow.getController().getLimitBytes();
         long oldBytes = reportedLimitBytes[flow.getIndex()];
         if (Math.abs(limitBytes - oldBytes) > oldBytes / 8 && (acceptsInput || limitBytes < oldBytes)) {
             reportedLimitBytes[flow.getIndex()] = limitBytes;
