@@ -30,4 +30,19 @@ No restart occurred, but both results are worse than one. [Timers](flow-1-timers
 
 **Test.** `BackpressureScenarioTest.failsToAvoidRollbackIfSlowKeyFollowsCheapRecords` is the expected failure.
 
+## Second attempt
+
+The cause that this shares with [known-39](known-39-several-large-records.md) and [record-2](record-2-token-throttles-job.md) is that cheap records raise the limit. So the limit of each task was capped, whatever it had measured.
+In simulated time, with two workers and four partitions:
+
+| Cap in records | 20,000 cheap records | Restarts for 200 records of a slow key | Restarts for large records in each partition | Lag after 20 s with one large record per second |
+|---|---|---|---|---|
+| None | 49 ms | 1 | 4 | 2,955 |
+| 64 | 251 ms | 1 | 4 | 2,955 |
+| 8 | 1,650 ms | 0 | 4 | 2,559 |
+| 1 | 11,700 ms | 0 | 4 | 0, after one restart |
+
+The cap that saves a slow key's restart makes cheap records 34 times slower. No cap saves those of large records, because their writes stay until the checkpoint after the record has finished. It was not kept.
+What needs no checkpoint can wait instead: [large point reads](trace-2-several-windows-end-worker.md) now do. Large writes would have to be staged before their epoch has drained, which was not built.
+
 A burst of external calls on many keys [is rolled back too](broadcast-7-silent-service-stops-output.md).

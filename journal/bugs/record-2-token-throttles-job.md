@@ -17,9 +17,10 @@
 | 1 s | 18,437 | 6 | 20,715 |
 
 The last column is a failed attempt: the token ends sooner, and the backlog causes the next rollback. A fix needs the size of a record's effects before its admission, or a way to take back an admitted record.
-With 500 tasks, the four cycles at the limit of 1 still take over 2,000 uses. They must reach each task, because any may begin with a large record.
+With 500 tasks, the four cycles at the limit of 1 took over 2,000 uses. They now end after 400 uses, once they have reached each task, because any may begin with a large record. That gives 565 uses, and the count still grows with the tasks.
+Even [a limit of one pending record](known-16-rollback-of-a-burst.md#second-attempt) does not avoid the first rollback.
 
-**Test.** `LargeRecordScenarioTest.catchesUpAfterBurstDespiteLargeRecordEveryFiveSeconds` and `AdmissionTokenRingTest.endsWithinThreeMinutesForEightyTasks`.
-`failsToCatchUpAfterBurstWithLargeRecordEverySecond` and `failsToEndWithinThreeMinutesForFiveHundredTasks` are the expected failures.
+**Test.** `LargeRecordScenarioTest.catchesUpAfterBurstDespiteLargeRecordEveryFiveSeconds` and `AdmissionTokenRingTest.endsWithinThreeMinutesForEightyTasks` and `endsWithinThreeMinutesForFiveHundredTasks`.
+`failsToCatchUpAfterBurstWithLargeRecordEverySecond` and `failsToEndWithinThreeMinutesForThousandTasks` are the expected failures.
 
-**Cost.** A second burst can meet a higher limit than before, and so cost another rollback. Not measured.
+**Cost.** A second burst can meet a higher limit than before, and so cost another rollback. With over 100 tasks, so can an unmarked large record among the first four of a task. Not measured.

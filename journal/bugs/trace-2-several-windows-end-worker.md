@@ -18,7 +18,7 @@ Eight windows of 400,000 records on four tasks still ended a worker of 320 MiB.
 - Windows fire on all threads at once, so a pause before the callback is too late. A running callback blocks its thread unless that thread has the largest holder.
 - Reads count during calls and scans. Only the oldest charged invocation and the oldest scan continue, which suffices for progress.
 
-On real processes, those eight windows now give exact results without a restart.
+On real processes, those eight windows now give exact results without a restart. Eight of 750,000 records give them after one rollback for their deletes.
 
 | Rejected | Reason |
 |---|---|

@@ -32,6 +32,9 @@ public final class AdmissionTokenRing {
     /** Only the cycles at the lowest limit must reach each participant. The later ones do not grow with the task count. */
     private static final int MAX_RISING_CYCLE_USE_COUNT = 8;
 
+    /** With many tasks, the cycles at the lowest limit shrink to this many uses in all, but still reach each participant once. */
+    private static final int MAX_MIN_LIMIT_USE_COUNT = 400;
+
     /** The sources or the timers of one task. */
     public final class Participant {
         private final Runnable onToken;
@@ -69,6 +72,7 @@ public final class AdmissionTokenRing {
     /** The uses of the token in which each busy participant gets it about once. */
     private final int cycleUseCount;
 
+    private final int minLimitUseCount;
     private final int risingCycleUseCount;
 
     private final BitSet unknownPeers = new BitSet();
@@ -98,6 +102,8 @@ public final class AdmissionTokenRing {
         this.workerIndex = workerIndex;
         this.workerCount = workerCount;
         cycleUseCount = sourceTaskCount + workerCount;
+        minLimitUseCount =
+                Math.max(cycleUseCount, Math.min(MIN_LIMIT_CYCLE_COUNT * cycleUseCount, MAX_MIN_LIMIT_USE_COUNT));
         risingCycleUseCount = Math.min(cycleUseCount, MAX_RISING_CYCLE_USE_COUNT);
         unknownPeers.set(0, workerCount);
         unknownPeers.clear(workerIndex);
@@ -249,7 +255,7 @@ public final class AdmissionTokenRing {
 
     private long countCycles() {
         long passedUseCount = useCount - largeRecordUseCount;
-        long risingUseCount = passedUseCount - (long) MIN_LIMIT_CYCLE_COUNT * cycleUseCount;
+        long risingUseCount = passedUseCount - minLimitUseCount;
         return risingUseCount < 0
                 ? passedUseCount / cycleUseCount
                 : MIN_LIMIT_CYCLE_COUNT + risingUseCount / risingCycleUseCount;
@@ -261,7 +267,7 @@ public final class AdmissionTokenRing {
 
     private void setCycleOrigin(long originUseCount) {
         largeRecordUseCount = originUseCount;
-        long ringUseCount = (long) MIN_LIMIT_CYCLE_COUNT * cycleUseCount
+        long ringUseCount = minLimitUseCount
                 + (long) (END_CYCLE_COUNT - MIN_LIMIT_CYCLE_COUNT) * risingCycleUseCount;
         endUseCount = Math.max(endUseCount, originUseCount + ringUseCount);
     }

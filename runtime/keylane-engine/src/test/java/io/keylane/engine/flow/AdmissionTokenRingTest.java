@@ -23,10 +23,20 @@ class AdmissionTokenRingTest {
         assertThat(limits.subList(0, 4 * taskCount)).containsOnly(1L);
     }
 
-    @KnownIssue("Each task gets the token four times at the lowest limit, one after another.")
     @Test
-    void failsToEndWithinThreeMinutesForFiveHundredTasks() {
-        int useCount = collectLimits(500).size();
+    void endsWithinThreeMinutesForFiveHundredTasks() {
+        int taskCount = 500;
+
+        List<Long> limits = collectLimits(taskCount);
+
+        assertThat(limits).hasSizeLessThan(MAX_USE_COUNT).isSorted();
+        assertThat(limits.subList(0, taskCount)).containsOnly(1L);
+    }
+
+    @KnownIssue("Each task gets the token once at the lowest limit, one after another.")
+    @Test
+    void failsToEndWithinThreeMinutesForThousandTasks() {
+        int useCount = collectLimits(1000).size();
 
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(useCount).isLessThan(MAX_USE_COUNT));
