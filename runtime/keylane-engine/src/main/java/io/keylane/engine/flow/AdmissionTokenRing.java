@@ -267,8 +267,7 @@ public final class AdmissionTokenRing {
 
     private void setCycleOrigin(long originUseCount) {
         largeRecordUseCount = originUseCount;
-        long ringUseCount = minLimitUseCount
-                + (long) (END_CYCLE_COUNT - MIN_LIMIT_CYCLE_COUNT) * risingCycleUseCount;
+        long ringUseCount = minLimitUseCount + (long) (END_CYCLE_COUNT - MIN_LIMIT_CYCLE_COUNT) * risingCycleUseCount;
         endUseCount = Math.max(endUseCount, originUseCount + ringUseCount);
     }
 }

@@ -44,10 +44,16 @@ public final class EffectBudget {
     }
 
     public EffectBudget(long maxBytes, int taskCount, long heapBytes) {
-        this(maxBytes, taskCount, heapBytes, new AtomicLong(), new PointReadBudget(heapBytes / READ_HEAP_BYTES / READ_SHARE_DIVISOR));
+        this(
+                maxBytes,
+                taskCount,
+                heapBytes,
+                new AtomicLong(),
+                new PointReadBudget(heapBytes / READ_HEAP_BYTES / READ_SHARE_DIVISOR));
     }
 
-    private EffectBudget(long maxBytes, int taskCount, long heapBytes, AtomicLong usedBytes, PointReadBudget pointReads) {
+    private EffectBudget(
+            long maxBytes, int taskCount, long heapBytes, AtomicLong usedBytes, PointReadBudget pointReads) {
         this.pointReads = pointReads;
         this.usedBytes = usedBytes;
         this.heapBytes = heapBytes;

@@ -53,7 +53,7 @@ public final class PointReadBudget {
     public synchronized void awaitCapacity() {
         try {
             while (isExhausted() && isLargestHolderOnOtherThread()) {
-wait();
+                wait();
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();

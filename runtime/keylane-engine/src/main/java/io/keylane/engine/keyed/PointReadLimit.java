@@ -124,7 +124,9 @@ final class PointReadLimit {
 
     /** Returns null while the worker's budget is exhausted, because its holders finish without this invocation. */
     private @Nullable Object findOldestChargedKey() {
-        return chargedInvocations.isEmpty() || workerBudget.tryAwaitRelease(onRelease) ? null : getPauseKey(chargedInvocations.iterator().next());
+        return chargedInvocations.isEmpty() || workerBudget.tryAwaitRelease(onRelease)
+                ? null
+                : getPauseKey(chargedInvocations.iterator().next());
     }
 
     private void resumeQueue(@Nullable Object pauseKey, ArrayDeque<KeyQueue> readyQueues) {
@@ -140,6 +142,9 @@ final class PointReadLimit {
 
     private void holdLargeReads(Invocation invocation) {
         largeReaders.add(invocation);
-        workerBudget.holdReads(invocation, invocation.pointReadCount, invocation.deferredWork != null && invocation.deferredWork.awaitsScan());
+        workerBudget.holdReads(
+                invocation,
+                invocation.pointReadCount,
+                invocation.deferredWork != null && invocation.deferredWork.awaitsScan());
     }
 }

@@ -105,7 +105,9 @@ final class InputLimits {
     /** Reports nothing that lets senders continue while the task is paused, and no change of less than an eighth. */
     private void reportChanges(InputFlow flow) {
         boolean acceptsInput = parts.budgets.canReturnCredit(flow);
-        long limitBytes = isChainedInput(flow) ? chainedKeyLimit.computeWindowBytes(flow) : flow.getController().getLimitBytes();
+        long limitBytes = isChainedInput(flow)
+                ? chainedKeyLimit.computeWindowBytes(flow)
+                : flow.getController().getLimitBytes();
         long oldBytes = reportedLimitBytes[flow.getIndex()];
         if (Math.abs(limitBytes - oldBytes) > oldBytes / 8 && (acceptsInput || limitBytes < oldBytes)) {
             reportedLimitBytes[flow.getIndex()] = limitBytes;

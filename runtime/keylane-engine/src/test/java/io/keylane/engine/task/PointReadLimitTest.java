@@ -141,13 +141,16 @@ class PointReadLimitTest {
     }
 
     private TaskScenario startScenario(int taskCount, int readCount) {
-        TaskScenario scenario = new TaskScenario(new LambdaFunction<String>(List.of(MAP), (event, reader) -> {
-            reader.read(MAP, -1);
-            return context -> {
-                firstRequests.accept(context);
-                context.continueWith(createLargeReader(event.key(), readCount));
-            };
-        }), TaskScenario.DEFAULT_LIMITS, SLOW_SCANS);
+        TaskScenario scenario = new TaskScenario(
+                new LambdaFunction<String>(List.of(MAP), (event, reader) -> {
+                    reader.read(MAP, -1);
+                    return context -> {
+                        firstRequests.accept(context);
+                        context.continueWith(createLargeReader(event.key(), readCount));
+                    };
+                }),
+                TaskScenario.DEFAULT_LIMITS,
+                SLOW_SCANS);
         scenario.cluster.effectBudget = new EffectBudget(effectBytes, taskCount, 320L * HEAP_READ_COUNT);
         scenario.cluster.startAttempt(taskCount);
         return scenario;
