@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import java.io.CharConversionException;
@@ -102,8 +103,11 @@ record ManifestEnvelope(
         }
     }
 
+    /** Processes compare the result. Jackson orders the properties of getters as reflection does, which differs between JVMs. */
     static long computeChecksum(SavepointManifest manifest) throws IOException {
-        return computeChecksum(MAPPER.writeValueAsBytes(manifest));
+        return computeChecksum(MAPPER.writer()
+                .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                .writeValueAsBytes(MAPPER.valueToTree(manifest)));
     }
 
     private static long computeChecksum(byte[] content) {
