@@ -1,10 +1,12 @@
 package io.keylane.engine.flow;
 
+import io.keylane.api.function.UnattributedException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the point reads of those invocations of a worker that each exceed a task's share. While the budget is exhausted, no other
@@ -16,7 +18,7 @@ import java.util.Set;
  * independent, because it may need the {@code LargeReadPermit} of a blocked thread.
  */
 public final class PointReadBudget {
-    private record Holding(Thread thread, long readCount, boolean awaitsScan) {}
+    private record Holding(BooleanSupplier isOwnThread, long readCount, boolean awaitsScan) {}
 
     private final long maxReadCount;
     private final Map<Object, Holding> holdingsByHolder = new LinkedHashMap<>();
@@ -40,9 +42,9 @@ public final class PointReadBudget {
         }
     }
 
-    /** Sets the reads of {@code holder}, which belongs to the calling thread. */
-    public synchronized void holdReads(Object holder, long readCount, boolean awaitsScan) {
-        Holding previous = holdingsByHolder.put(holder, new Holding(Thread.currentThread(), readCount, awaitsScan));
+    /** Sets the reads of {@code holder}. {@code isOwnThread} is the ownership check of its loop. */
+    public synchronized void holdReads(Object holder, BooleanSupplier isOwnThread, long readCount, boolean awaitsScan) {
+        Holding previous = holdingsByHolder.put(holder, new Holding(isOwnThread, readCount, awaitsScan));
         heldReadCount = heldReadCount + readCount - (previous == null ? 0 : previous.readCount());
         if (awaitsScan) {
             notifyAll();
@@ -56,7 +58,7 @@ public final class PointReadBudget {
                 wait();
             }
         } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
+            throw new UnattributedException(exception);
         }
     }
 
@@ -76,7 +78,7 @@ public final class PointReadBudget {
         return holdingsByHolder.values().stream()
                 .filter(holding -> !holding.awaitsScan())
                 .max(Comparator.comparingLong(Holding::readCount))
-                .filter(holding -> !holding.thread().equals(Thread.currentThread()))
+                .filter(holding -> !holding.isOwnThread().getAsBoolean())
                 .isPresent();
     }
 

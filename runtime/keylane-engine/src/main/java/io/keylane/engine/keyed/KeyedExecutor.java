@@ -12,6 +12,7 @@ import io.keylane.stateclient.StateClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,11 @@ public final class KeyedExecutor {
 
         /** Like {@link #handleProgress}, for the point reads of another task. Any thread may call it. */
         default void handleReleasedReads() {}
+
+        /** Returns a check of whether its caller runs on the task's thread. */
+        default BooleanSupplier createOwnershipCheck() {
+            return () -> true;
+        }
 
         /** A record has arrived, or a timer has become due. */
         default void handleStartedRecord(Invocation invocation) {}
@@ -101,8 +107,7 @@ public final class KeyedExecutor {
         pendingWork = new PendingWork(flows, listener);
         loader = new StateLoader(
                 cache, client, listener::handleProgress, this::handleReadsComplete, pendingWork::addLargeRead);
-        readLimit = new PointReadLimit(
-                services.budget, services.collections.getScanBudget(), listener::handleReleasedReads);
+        readLimit = new PointReadLimit(services.budget, services.collections.getScanBudget(), listener);
         runner = new FunctionRunner(loader, services, readLimit, outboxTarget);
         runAhead = new RunAhead(loader, runner);
         scheduler = new KeyScheduler(loader, readLimit, this::runStep);

@@ -30,6 +30,7 @@ final class PointReadLimit {
     private final long maxReadCount;
     private final PointReadBudget workerBudget;
     private final ScanBudget scanBudget;
+    private final KeyedExecutor.Listener listener;
     private final Runnable onRelease;
 
     /** By {@link #getPauseKey}. They remain scheduled, so nothing else makes them ready. */
@@ -41,12 +42,12 @@ final class PointReadLimit {
     private final Set<Invocation> chargedInvocations = new LinkedHashSet<>();
     private long chargedReadCount;
 
-    /** {@code onRelease} must lead to {@link #resumeQueues} on the task's loop; any thread may call it. */
-    PointReadLimit(EffectBudget budget, ScanBudget scanBudget, Runnable onRelease) {
+    PointReadLimit(EffectBudget budget, ScanBudget scanBudget, KeyedExecutor.Listener listener) {
         maxReadCount = Math.max(MIN_CHARGED_READ_COUNT, budget.getTaskReadCount());
         workerBudget = budget.getPointReadBudget();
         this.scanBudget = scanBudget;
-        this.onRelease = onRelease;
+        this.listener = listener;
+        onRelease = listener::handleReleasedReads;
     }
 
     /** Returns true if {@code invocation}, the next of {@code queue}, must wait for {@link #resumeQueues}. */
@@ -144,6 +145,7 @@ final class PointReadLimit {
         largeReaders.add(invocation);
         workerBudget.holdReads(
                 invocation,
+                listener.createOwnershipCheck(),
                 invocation.pointReadCount,
                 invocation.deferredWork != null && invocation.deferredWork.awaitsScan());
     }

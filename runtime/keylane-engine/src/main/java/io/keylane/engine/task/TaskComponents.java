@@ -16,6 +16,7 @@ import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.stateclient.StateClient;
+import java.util.function.BooleanSupplier;
 
 /** Creates and connects the components of one task. They belong to the task's loop. */
 final class TaskComponents {
@@ -140,6 +141,11 @@ final class TaskComponents {
         @Override
         public void handleReleasedReads() {
             loop.execute(onProgress);
+        }
+
+        @Override
+        public BooleanSupplier createOwnershipCheck() {
+            return loop.createOwnershipCheck();
         }
 
         @Override

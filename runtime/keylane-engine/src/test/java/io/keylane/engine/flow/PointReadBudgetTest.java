@@ -12,10 +12,10 @@ class PointReadBudgetTest {
 
     @Test
     void blocksSmallerHolderOfOtherThreadUntilRelease() throws InterruptedException {
-        budget.holdReads("large", 90, false);
+        holdReads("large", 90, false);
         Thread thread = startBlockedHolder();
 
-        budget.holdReads("large", 1000, false);
+        holdReads("large", 1000, false);
         budget.awaitCapacity();
         budget.releaseReads("large");
 
@@ -24,10 +24,10 @@ class PointReadBudgetTest {
 
     @Test
     void unblocksThreadIfLargestHolderAwaitsScan() throws InterruptedException {
-        budget.holdReads("large", 90, false);
+        holdReads("large", 90, false);
         Thread thread = startBlockedHolder();
 
-        budget.holdReads("large", 90, true);
+        holdReads("large", 90, true);
 
         thread.join();
         assertThat(budget.tryAwaitRelease(() -> {})).isTrue();
@@ -37,9 +37,9 @@ class PointReadBudgetTest {
     void notifiesWaiterOnceBudgetIsNoLongerExhausted() {
         AtomicInteger notificationCount = new AtomicInteger();
         Runnable waiter = notificationCount::incrementAndGet;
-        budget.holdReads("first", 60, false);
+        holdReads("first", 60, false);
         assertThat(budget.tryAwaitRelease(waiter)).isFalse();
-        budget.holdReads("second", 200, false);
+        holdReads("second", 200, false);
         assertThat(budget.tryAwaitRelease(waiter)).isTrue();
 
         budget.releaseReads("first");
@@ -50,7 +50,7 @@ class PointReadBudgetTest {
 
     private Thread startBlockedHolder() throws InterruptedException {
         Thread thread = new Thread(() -> {
-            budget.holdReads("small", 20, false);
+            holdReads("small", 20, false);
             budget.awaitCapacity();
         });
         thread.start();
@@ -59,5 +59,10 @@ class PointReadBudgetTest {
         }
         assertThat(thread.isAlive()).isTrue();
         return thread;
+    }
+
+    private void holdReads(String holder, long readCount, boolean awaitsScan) {
+        Thread owner = Thread.currentThread();
+        budget.holdReads(holder, () -> Thread.currentThread().equals(owner), readCount, awaitsScan);
     }
 }
