@@ -5,7 +5,6 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.RepairMessage.PartPosition;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
-import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.SegmentsMissing;
 import io.keylane.protocol.message.StorageMessage.StageQuery;
@@ -13,6 +12,7 @@ import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.storage.log.LogRecord;
+import io.keylane.storage.replica.OrphanBuffer.PendingRequest;
 import io.keylane.storage.replica.ShardReplica.Link;
 import io.keylane.storage.runtime.StorageContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,9 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 
 /**
  * Handles the stage requests of one job. A segment is acknowledged once it and all its ancestors are durable. An
@@ -40,24 +37,11 @@ public final class SegmentStager {
     /** How often per repair delay the requests that wait for a full backlog are retried. */
     private static final int RETRIES_PER_REPAIR_DELAY = 20;
 
-    private record PendingRequest(
-            String senderName, Client client, long requestId, long arrivalNanos, SegmentBatch batch) {
-        long getWeightBytes() {
-            return new LogRecord.Segments(batch).getWeightBytes();
-        }
-
-        PendingRequest withSegments(List<Segment> segments) {
-            return new PendingRequest(senderName, client, requestId, arrivalNanos, batch.withSegments(segments));
-        }
-    }
-
     private final StorageContext context;
     private final JobReplica job;
     private final LogTrimmer trimmer;
-    private final NavigableMap<CheckpointId, List<PendingRequest>> orphansByParent = new TreeMap<>();
+    private final OrphanBuffer orphans = new OrphanBuffer();
     private final BitSet evictedShards = new BitSet();
-    private long orphanBytes;
-    private int orphanSegmentCount;
     private boolean isRetryScheduled;
 
     public SegmentStager(StorageContext context, JobReplica job, LogTrimmer trimmer) {
@@ -95,12 +79,7 @@ public final class SegmentStager {
                 || !job.getLog().getFailure().isEmpty()) {
             return;
         }
-        BitSet heldShards = new BitSet();
-        for (PendingRequest orphan : orphansByParent.getOrDefault(query.parent(), List.of())) {
-            if (orphan.batch.checkpoint().equals(query.checkpoint())) {
-                orphan.batch.segments().forEach(segment -> heldShards.set(segment.shard()));
-            }
-        }
+        BitSet heldShards = orphans.findShards(query.parent(), query.checkpoint());
         IntList loggedShards = new IntArrayList();
         IntList missingShards = new IntArrayList();
         IntList partIndexes = new IntArrayList();
@@ -145,11 +124,43 @@ public final class SegmentStager {
     public void retryAllOrphans() {
         // The waiting requests are in memory anyway, so they enter the backlog together and share one fsync.
         boolean isOverloaded = job.isOverloaded();
-        List.copyOf(orphansByParent.keySet()).forEach(parent -> retryOrphans(parent, isOverloaded));
+        if (orphans.isEmpty()) {
+            return;
+        }
+        boolean isWaiting = isOverloaded || trimmer.isAwaitingFlush();
+        boolean hasLogFailed = !job.getLog().getFailure().isEmpty();
+        BitSet heldShards = orphans.findShards(orphan -> true);
+        CheckpointId highestTip = findHighestTip(heldShards);
+        for (CheckpointId parent : orphans.listParents()) {
+            // Any other request would only be held again, at a cost per segment.
+            boolean canAdvance = hasLogFailed
+                    || (!isWaiting && !parent.isAfter(highestTip))
+                    || orphans.hasRequest(parent, this::isFenced);
+            if (canAdvance && retryOrphans(parent, isOverloaded)) {
+                highestTip = findHighestTip(heldShards);
+            }
+        }
+        if (isWaiting) {
+            scheduleRetry();
+        }
+    }
+
+    private CheckpointId findHighestTip(BitSet shards) {
+        CheckpointId highestTip = CheckpointId.INITIAL;
+        for (ShardReplica shard : job.getShards()) {
+            if (shards.get(shard.getIndex()) && shard.getTip().isAfter(highestTip)) {
+                highestTip = shard.getTip();
+            }
+        }
+        return highestTip;
+    }
+
+    private boolean isFenced(PendingRequest request) {
+        return job.getProgress().isFenced(request.client().attempt());
     }
 
     public boolean hasOrphans() {
-        return !orphansByParent.isEmpty() || !evictedShards.isEmpty();
+        return !orphans.isEmpty() || !evictedShards.isEmpty();
     }
 
     /** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay or were evicted since the last call. */
@@ -157,25 +168,17 @@ public final class SegmentStager {
         long nowNanos = context.getNanos();
         long lifetimeNanos =
                 ORPHAN_LIFETIME_FACTOR * context.getSettings().repair().lagNanos();
-        BitSet stalledShards = (BitSet) evictedShards.clone();
+        orphans.removeRequestsIf(orphan -> nowNanos - orphan.arrivalNanos() >= lifetimeNanos || isFenced(orphan));
+        long delayNanos = context.getSettings().repair().delayNanos();
+        BitSet stalledShards = orphans.findShards(orphan -> nowNanos - orphan.arrivalNanos() >= delayNanos);
+        stalledShards.or(evictedShards);
         evictedShards.clear();
-        for (CheckpointId parent : List.copyOf(orphansByParent.keySet())) {
-            for (PendingRequest orphan : removeOrphans(parent)) {
-                long ageNanos = nowNanos - orphan.arrivalNanos;
-                if (ageNanos < lifetimeNanos && !job.getProgress().isFenced(orphan.client.attempt())) {
-                    holdOrphan(orphan);
-                    if (ageNanos >= context.getSettings().repair().delayNanos()) {
-                        orphan.batch.segments().forEach(segment -> stalledShards.set(segment.shard()));
-                    }
-                }
-            }
-        }
         return stalledShards;
     }
 
     /** Returns whether any segment was new. */
     private boolean stageSegments(PendingRequest request, boolean isOverloaded) {
-        SegmentBatch batch = request.batch;
+        SegmentBatch batch = request.batch();
         if (job.getProgress().isFenced(batch.checkpoint().attempt())) {
             sendResponse(request, Status.FENCED, new int[0]);
             return false;
@@ -214,27 +217,27 @@ public final class SegmentStager {
     }
 
     private void acknowledgeOrHoldSegments(PendingRequest request) {
-        SegmentBatch batch = request.batch;
+        SegmentBatch batch = request.batch();
         int[] ackShards = new int[batch.segments().size()];
         int ackCount = 0;
-        List<Segment> orphans = new ArrayList<>();
+        List<Segment> orphanSegments = new ArrayList<>();
         for (Segment segment : batch.segments()) {
             ShardReplica shard = job.findShard(segment.shard());
             if (shard != null && shard.isOwned()) {
                 Link link = shard.findLink(batch.checkpoint(), batch.parent());
                 if (link == Link.GAP) {
-                    orphans.add(segment);
+                    orphanSegments.add(segment);
                 } else if (link == Link.DUPLICATE && job.isServing(shard)) {
                     ackShards[ackCount++] = segment.shard();
                 }
             }
         }
-        if (!orphans.isEmpty()) {
-            holdOrphan(request.withSegments(orphans));
+        if (!orphanSegments.isEmpty()) {
+            holdOrphan(request.withSegments(orphanSegments));
         }
         if (ackCount > 0) {
             acknowledgeWhenDurable(request, Arrays.copyOf(ackShards, ackCount));
-        } else if (orphans.isEmpty()) {
+        } else if (orphanSegments.isEmpty()) {
             sendResponse(request, Status.UNAVAILABLE, new int[0]);
         }
     }
@@ -245,7 +248,7 @@ public final class SegmentStager {
 
     private boolean retryOrphans(CheckpointId parent, boolean isOverloaded) {
         boolean hasAppended = false;
-        for (PendingRequest orphan : removeOrphans(parent)) {
+        for (PendingRequest orphan : orphans.removeRequests(parent)) {
             hasAppended |= stageSegments(orphan, isOverloaded);
         }
         return hasAppended;
@@ -253,40 +256,28 @@ public final class SegmentStager {
 
     /** Evicts the oldest epochs first: peers have those, and the newest ones join the chain to the live stream. */
     private void holdOrphan(PendingRequest orphan) {
-        if (new LogRecord.Segments(orphan.batch).findPart() != null
+        if (new LogRecord.Segments(orphan.batch()).findPart() != null
                 && !(continuesChain(orphan)
-                        && orphanBytes + orphan.getWeightBytes()
+                        && orphans.getWeightBytes() + orphan.getWeightBytes()
                                 <= context.getSettings().staging().orphanBytes())) {
             sendResponse(orphan, Status.UNAVAILABLE, new int[0]);
             return;
         }
-        orphansByParent
-                .computeIfAbsent(orphan.batch.parent(), parent -> new ArrayList<>())
-                .add(orphan);
-        orphanBytes += orphan.getWeightBytes();
-        orphanSegmentCount += orphan.batch.segments().size();
+        orphans.addRequest(orphan);
         while (isOrphanBufferFull()) {
-            PendingRequest evicted = orphansByParent.values().stream()
-                    .flatMap(List::stream)
-                    .filter(request -> !continuesChain(request))
-                    .findFirst()
-                    .orElse(orphansByParent.firstEntry().getValue().get(0));
-            List<PendingRequest> siblings = Objects.requireNonNull(orphansByParent.get(evicted.batch.parent()));
-            siblings.remove(evicted);
-            if (siblings.isEmpty()) {
-                orphansByParent.remove(evicted.batch.parent());
-            }
-            releaseOrphan(evicted);
-            evicted.batch.segments().forEach(segment -> evictedShards.set(segment.shard()));
+            evictedShards.or(orphans.evictRequest(request -> !continuesChain(request)));
         }
     }
 
     /** Returns whether {@code request} waits only for the backlog, so that its eviction would open a gap. */
     private boolean continuesChain(PendingRequest request) {
-        return request.batch.segments().stream()
+        return request.batch().segments().stream()
                 .map(segment -> job.findShard(segment.shard()))
                 .anyMatch(shard -> shard != null
-                        && shard.findLink(request.batch.checkpoint(), request.batch.parent()) == Link.NEXT);
+                        && shard.findLink(
+                                        request.batch().checkpoint(),
+                                        request.batch().parent())
+                                == Link.NEXT);
     }
 
     /**
@@ -294,30 +285,16 @@ public final class SegmentStager {
      * a replica that could not hold the next one meanwhile would never rejoin the live segments.
      */
     private boolean isOrphanBufferFull() {
-        return orphanBytes > context.getSettings().staging().orphanBytes()
-                && orphanSegmentCount
+        return orphans.getWeightBytes() > context.getSettings().staging().orphanBytes()
+                && orphans.getSegmentCount()
                         > job.getShards().stream().filter(ShardReplica::isOwned).count();
-    }
-
-    private List<PendingRequest> removeOrphans(CheckpointId parent) {
-        List<PendingRequest> orphans = orphansByParent.remove(parent);
-        if (orphans == null) {
-            return List.of();
-        }
-        orphans.forEach(this::releaseOrphan);
-        return orphans;
-    }
-
-    private void releaseOrphan(PendingRequest orphan) {
-        orphanBytes -= orphan.getWeightBytes();
-        orphanSegmentCount -= orphan.batch.segments().size();
     }
 
     private void sendResponse(PendingRequest request, Status status, int[] durableShards) {
         context.sendMessage(
-                request.senderName,
+                request.senderName(),
                 new StageResponse(
-                        request.client, request.requestId, request.batch.checkpoint(), status, durableShards));
+                        request.client(), request.requestId(), request.batch().checkpoint(), status, durableShards));
     }
 
     /** Returns the entry count. A malformed segment must not reach the log, where each replay would fail on it. */
