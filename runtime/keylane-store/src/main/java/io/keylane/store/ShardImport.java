@@ -18,6 +18,11 @@ public interface ShardImport {
     /** Returns the stored part of the runs that the import copies, from 0 to 1. */
     double getCopiedFraction();
 
+    /** Returns the size of the runs that have yet to be copied. */
+    default long getMissingBytes() {
+        return 0;
+    }
+
     /**
      * Returns a query for each missing run. After a restart, the first calls instead verify a bounded
      * number of the parts on the disk, and return no query. Neither do those during the rewrite of a restore.

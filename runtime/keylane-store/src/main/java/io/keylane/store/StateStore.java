@@ -29,6 +29,26 @@ public interface StateStore extends AutoCloseable {
 
     ShardPosition getDurablePosition(long shard);
 
+    /** Returns the free space of the file system that the store's next merges need. Does not block. */
+    default long getReservedDiskBytes() {
+        return 0;
+    }
+
+    /** Returns the free space within the store's file, which the log cannot use. Does not block. */
+    default long getReusableDiskBytes() {
+        return 0;
+    }
+
+    /** Returns whether open snapshots hold disk space that a merge needs, or soon would. Does not block. */
+    default boolean needsSnapshotSpace() {
+        return false;
+    }
+
+    /** Returns the size of the copied runs that fit on the disk, as of the last measurement. Does not block. */
+    default long getAvailableDiskBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the size of the shard on the disk, without its filters and indexes. Does not block. */
     default long sumRunBytes(long shard) {
         return 0;

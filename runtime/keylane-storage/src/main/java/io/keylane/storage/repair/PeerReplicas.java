@@ -243,6 +243,17 @@ final class PeerReplicas {
         return replica != null && isCurrent(replica, context.getNanos());
     }
 
+    /** Returns whether two other replicas report that they serve {@code shard}, and have flushed it beyond this one. */
+    boolean isSupersededByQuorum(ShardReplica shard) {
+        return shard.getReplicas().stream()
+                        .map(getReplicas(shard)::get)
+                        .filter(replica -> replica != null
+                                && isCurrent(replica, context.getNanos())
+                                && replica.durableEpoch > shard.getApplied().epoch())
+                        .count()
+                >= 2;
+    }
+
     private boolean isCurrent(Replica replica, long nowNanos) {
         return replica.isCurrent && nowNanos - replica.reportNanos < MAX_MISSED_REPORT_COUNT * intervalNanos;
     }

@@ -75,6 +75,9 @@ final class SnapshotClient {
     /** The peer flushes each requested shard, so a request names about as many as one copy takes. */
     private int batchShardCount = BATCH_GROWTH_FACTOR;
 
+    /** The size of the last snapshot that was not copied for lack of space. */
+    private long postponedBytes;
+
     private long nextRenewalNanos;
     private boolean isAdvanceScheduled;
 
@@ -266,7 +269,22 @@ final class SnapshotClient {
     }
 
     private boolean canStartCopy() {
-        return copiesByPeer.size() + snapshotRequests.getCount() < MAX_COPY_COUNT;
+        return copiesByPeer.size() + snapshotRequests.getCount() < MAX_COPY_COUNT
+                && (copiesByPeer.isEmpty() || getSpaceBudgetBytes() >= postponedBytes);
+    }
+
+    /**
+     * Returns the size of further snapshots that may be copied. A shard keeps its runs until its copy is complete, so
+     * all copies together take at most half of the available space, unless a single shard needs more.
+     */
+    private long getSpaceBudgetBytes() {
+        return context.getStore().getAvailableDiskBytes() / 2 - sumCopyBytes();
+    }
+
+    private long sumCopyBytes() {
+        return copiesByPeer.values().stream()
+                .mapToLong(SnapshotCopy::countBytes)
+                .sum();
     }
 
     private void requestSnapshots() {
@@ -329,13 +347,19 @@ final class SnapshotClient {
         response.snapshots().forEach(snapshot -> offersByShard.put(snapshot.shard(), snapshot));
         List<SnapshotSummary> selected = new ArrayList<>();
         long remainingBytes = BATCH_SECONDS * context.getSettings().repair().bytesPerSecond();
+        long spaceBytes = getSpaceBudgetBytes();
         for (ShardRepair repair : requested) {
             ShardReplica shard = repair.shard;
             SnapshotSummary snapshot = offersByShard.get(shard.getIndex());
             if (snapshot == null || shard.getMinSnapshotCheckpoint().isAfter(snapshot.checkpoint())) {
                 recordFailure(peer, repair);
+            } else if (snapshot.countBytes() > spaceBytes && !(selected.isEmpty() && copiesByPeer.isEmpty())) {
+                activeShards.clear(shard.getIndex());
+                postponedBytes = snapshot.countBytes();
+                remainingBytes = 0;
             } else if (remainingBytes > 0 && repair.needsSnapshot()) {
                 selected.add(snapshot);
+                spaceBytes -= snapshot.countBytes();
                 remainingBytes -= snapshot.countBytes();
             } else {
                 activeShards.clear(shard.getIndex());
@@ -351,6 +375,7 @@ final class SnapshotClient {
             copy.startCopy(
                     selected,
                     response.isRestore(),
+                    shard -> !job.isWithoutMajority(shard) && peers.isSupersededByQuorum(shard),
                     (shard, knownCheckpoint) -> new SourceVerification(
                             context,
                             control,

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +51,8 @@ final class SnapshotCopy {
         FAILED
     }
 
-    private record Target(ShardReplica shard, long generation, SnapshotSummary snapshot) {
+    /** @param isSuperseded whether two other replicas serve later entries, so that no recovery needs the shard's own runs */
+    private record Target(ShardReplica shard, long generation, SnapshotSummary snapshot, boolean isSuperseded) {
         boolean isCurrent() {
             return shard.getGeneration() == generation;
         }
@@ -87,10 +89,14 @@ final class SnapshotCopy {
         this.statusListener = statusListener;
     }
 
-    /** A damaged shard is deleted first, so that none of its runs is reused. */
+    /**
+     * A damaged shard is deleted first, so that none of its runs is reused. So is one that {@code supersessionCondition}
+     * accepts, if its copy fits only then.
+     */
     void startCopy(
             List<SnapshotSummary> snapshots,
             boolean isRestore,
+            Predicate<ShardReplica> supersessionCondition,
             BiFunction<ShardReplica, CheckpointId, SourceVerification> verificationFactory) {
         List<Long> damagedShards = new ArrayList<>();
         for (SnapshotSummary snapshot : snapshots) {
@@ -99,7 +105,7 @@ final class SnapshotCopy {
                 damagedShards.add(shard.getStoreShard());
             }
             job.beginImport(shard, snapshot.checkpoint());
-            targets.add(new Target(shard, shard.getGeneration(), snapshot));
+            targets.add(new Target(shard, shard.getGeneration(), snapshot, supersessionCondition.test(shard)));
         }
         context.computeResult(context.getApplyLoop(), () -> openImports(damagedShards, isRestore), knownCheckpoints -> {
             if (!isRestore) {
@@ -123,6 +129,14 @@ final class SnapshotCopy {
             ShardImport shardImport = isRestore
                     ? context.getStore().openRestore(storeShard, position, runs)
                     : context.getStore().openImport(storeShard, position, runs);
+            if (!isRestore && target.isSuperseded && fitsOnlyAfterDeletion(target, shardImport)) {
+                LOGGER.warn(
+                        "Deleting the outdated runs of shard {} of job {}, because its copy does not fit beside them",
+                        target.shard.getIndex(),
+                        job.getJobId());
+                context.getStore().deleteShards(List.of(storeShard));
+                shardImport = context.getStore().openImport(storeShard, position, runs);
+            }
             importsByShard.put(storeShard, shardImport);
             knownCheckpoints.put(
                     target.shard,
@@ -131,6 +145,23 @@ final class SnapshotCopy {
                             : shardImport.getBaseCheckpoint());
         }
         return knownCheckpoints;
+    }
+
+    private boolean fitsOnlyAfterDeletion(Target target, ShardImport shardImport) {
+        long availableBytes = context.getStore().getAvailableDiskBytes();
+        long ownBytes = context.getStore().sumRunBytes(target.shard.getStoreShard());
+        long missingBytes = shardImport.getMissingBytes();
+        // Without base runs, the deletion adds nothing to the copy but what it frees itself.
+        long requiredBytes = shardImport.getBaseCheckpoint().equals(CheckpointId.INITIAL)
+                ? missingBytes
+                : target.snapshot.countBytes();
+        return ownBytes > 0 && missingBytes > availableBytes && requiredBytes - ownBytes <= availableBytes;
+    }
+
+    long countBytes() {
+        return targets.stream()
+                .mapToLong(target -> target.snapshot.countBytes())
+                .sum();
     }
 
     /** A copy fails too when one of its shards has been deleted or marked as damaged. */

@@ -47,7 +47,12 @@ public final class LogTrimmer {
     private long deletedBytes;
     private long freeBytes = Long.MAX_VALUE;
 
-    /** The weight of the log that would fill the free space. Small segments weigh many times their size. */
+    /** The part of {@code freeBytes} that the store's merges leave, which is at least a quarter. */
+    private long unreservedBytes = Long.MAX_VALUE;
+
+    private long reusableBytes;
+
+    /** The weight of the log that would fill the unreserved space. Small segments weigh many times their size. */
     private long freeWeightBytes = Long.MAX_VALUE;
 
     /** The size of the log when {@code freeBytes} was measured. */
@@ -135,7 +140,10 @@ public final class LogTrimmer {
         context.computeResult(context.getLogReadLoop(), context.getDisk()::getFreeBytes, byteCount -> {
             freeBytes = byteCount;
             measuredLogBytes = logBytes;
-            freeWeightBytes = (long) ((double) byteCount * (getWeightBytes() + 1.0) / (log.getDiskBytes() + 1.0));
+            reusableBytes = context.getStore().getReusableDiskBytes();
+            unreservedBytes =
+                    Math.max(byteCount / 4, byteCount - context.getStore().getReservedDiskBytes());
+            freeWeightBytes = (long) ((double) unreservedBytes * (getWeightBytes() + 1.0) / (log.getDiskBytes() + 1.0));
             updateFlushSpace();
             // Only whole files can be deleted, and only if another one follows.
             List<LogFile> files = log.getFiles();
@@ -164,7 +172,8 @@ public final class LogTrimmer {
      * at which their flush is requested, so the condition ends by itself.
      */
     public boolean hasSpaceForRepair() {
-        long remainingBytes = freeBytes - Math.max(0, log.getDiskBytes() - measuredLogBytes) - log.getPendingBytes();
+        long remainingBytes =
+                unreservedBytes - Math.max(0, log.getDiskBytes() - measuredLogBytes) - log.getPendingBytes();
         double maxBytes = (double) remainingBytes * 2 / 3;
         if (log.getDiskBytes() <= maxBytes) {
             return true;
@@ -196,7 +205,11 @@ public final class LogTrimmer {
 
     /** A disk that refuses writes may be full. */
     public boolean isDiskFull() {
-        return !log.getFailure().isEmpty() || lacksFlushSpace || freeBytes < settings.fileBytes() / FULL_DISK_DIVISOR;
+        long flushBytes = settings.fileBytes() / FULL_DISK_DIVISOR;
+        // A flush into the store's free extents needs free space only for its commit.
+        return !log.getFailure().isEmpty()
+                || lacksFlushSpace
+                || freeBytes < Math.max(flushBytes / FULL_DISK_DIVISOR, flushBytes - reusableBytes);
     }
 
     private List<CheckpointId> readDurablePositions(List<ShardReplica> shards) {

@@ -124,7 +124,7 @@ public final class Scrubber {
     }
 
     /**
-     * Releases the scrub's snapshots, which would keep erased entries on disk. Their comparisons are repeated later. Those
+     * Releases the scrub's snapshots, which would keep erased or overwritten entries on disk. Their comparisons are repeated later. Those
      * for copies stay, because an erasure waits for repairs.
      */
     public void closeSnapshots() {
@@ -150,6 +150,9 @@ public final class Scrubber {
     }
 
     private void pollPeriodically() {
+        if (context.getStore().needsSnapshotSpace()) {
+            closeSnapshots();
+        }
         server.closeIdleSessions(TIMEOUT_NANOS);
         copyServer.closeIdleSessions(SourceVerification.getTimeoutNanos(context));
         comparisons.entrySet().removeIf(entry -> tryEndComparison(entry.getKey(), entry.getValue()));

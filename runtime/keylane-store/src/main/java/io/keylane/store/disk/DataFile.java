@@ -28,6 +28,7 @@ public final class DataFile {
     private final Counter readCount;
     private final Counter deviceReadCount;
     private final Counter readBytes;
+    private volatile boolean isGrowthAvoided;
 
     public DataFile(StoreDisk disk, MeterRegistry meters) {
         this.disk = disk;
@@ -47,6 +48,32 @@ public final class DataFile {
 
     public synchronized long allocateExtent(long length) {
         return allocator.allocateExtent(length);
+    }
+
+    /** While {@code isAvoided}, new tables are shortened to fit the free extents. */
+    public void setGrowthAvoided(boolean isAvoided) {
+        isGrowthAvoided = isAvoided;
+    }
+
+    /** Returns the size that the next table should not exceed. */
+    public long findMaxTableBytes() {
+        if (!isGrowthAvoided) {
+            return Long.MAX_VALUE;
+        }
+        synchronized (this) {
+            long length = allocator.findLargestFreeLength();
+            return length > ExtentAllocator.MIN_USABLE_BYTES ? length : Long.MAX_VALUE;
+        }
+    }
+
+    /** Returns the part of the free extents that new tables may be unable to use. */
+    public synchronized long getFragmentBytes() {
+        return allocator.getFragmentBytes();
+    }
+
+    /** Returns the part of the free extents that tables of the usual size can use. */
+    public synchronized long sumLargeFreeBytes() {
+        return allocator.sumLargeFreeBytes();
     }
 
     /** Marks the extents of a stored run as allocated. If one is outside the file or not free, it marks none. */

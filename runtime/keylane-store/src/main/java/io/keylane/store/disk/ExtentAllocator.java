@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class ExtentAllocator {
     static final int PAGE_BYTES = 4096;
 
+    /** Tables are not shortened for a smaller free extent, and may leave this much of a larger one unused. */
+    static final int MIN_USABLE_BYTES = 4 * PAGE_BYTES;
+
     /** Larger free extents share one size class. */
     private static final long MAX_CLASS_BYTES = 128L * PAGE_BYTES;
 
@@ -22,6 +25,7 @@ final class ExtentAllocator {
     private final NavigableMap<Long, NavigableMap<Long, Long>> freeExtentsByClass = new TreeMap<>();
     private long endAddress;
     private long allocatedBytes;
+    private long fragmentBytes;
 
     static long roundToPages(long length) {
         return (length + PAGE_BYTES - 1) & -PAGE_BYTES;
@@ -107,15 +111,39 @@ final class ExtentAllocator {
         return allocatedBytes;
     }
 
+    /** Returns the part of the free extents that new tables may be unable to use. */
+    long getFragmentBytes() {
+        return fragmentBytes;
+    }
+
+    /** Returns the space for tables that cannot be shortened. They leave about half a table of each large extent unused. */
+    long sumLargeFreeBytes() {
+        return getSizeClass(MAX_CLASS_BYTES).values().stream()
+                .mapToLong(length -> length - MAX_CLASS_BYTES / 4)
+                .sum();
+    }
+
+    /** Returns the length of the largest free extent below the end, up to {@code MAX_CLASS_BYTES}, or 0. */
+    long findLargestFreeLength() {
+        for (var sizeClass : freeExtentsByClass.descendingMap().entrySet()) {
+            if (!sizeClass.getValue().isEmpty()) {
+                return sizeClass.getKey();
+            }
+        }
+        return 0;
+    }
+
     private void addFreeExtent(long start, long end) {
         if (start < end) {
             freeLengthsByAddress.put(start, end - start);
+            fragmentBytes += Math.min(end - start, MIN_USABLE_BYTES);
             getSizeClass(end - start).put(start, end - start);
         }
     }
 
     private void removeFreeExtent(long address, long length) {
         freeLengthsByAddress.remove(address);
+        fragmentBytes -= Math.min(length, MIN_USABLE_BYTES);
         getSizeClass(length).remove(address);
     }
 

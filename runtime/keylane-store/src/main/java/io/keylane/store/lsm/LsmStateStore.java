@@ -139,6 +139,7 @@ public final class LsmStateStore implements StateStore {
     }
 
     private void startThreads() {
+        compactor.updateSpace();
         try (var unused = lock.acquire()) {
             shards.listShards().forEach(compactor::addCandidate);
         }
@@ -216,6 +217,26 @@ public final class LsmStateStore implements StateStore {
     public long sumRunBytes(long shardId) {
         Shard shard = shards.findShard(shardId);
         return shard == null ? 0 : CompactionPolicy.sumDataBytes(CompactionPolicy.getStatistics(shard.view.runs()));
+    }
+
+    @Override
+    public long getReservedDiskBytes() {
+        return compactor.getReservedDiskBytes();
+    }
+
+    @Override
+    public long getReusableDiskBytes() {
+        return compactor.getReusableDiskBytes();
+    }
+
+    @Override
+    public boolean needsSnapshotSpace() {
+        return compactor.needsSnapshotSpace();
+    }
+
+    @Override
+    public long getAvailableDiskBytes() {
+        return compactor.getAvailableDiskBytes();
     }
 
     @Override

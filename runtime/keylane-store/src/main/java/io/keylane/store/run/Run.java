@@ -234,6 +234,15 @@ public final class Run {
         return weight != 0 && BloomFilter.mayContainHash(directory.sampleFilter(), KeySample.rehash(hash)) ? weight : 0;
     }
 
+    /** Returns whether the {@link KeySample} has a key that it would not have selected with a small value. */
+    public boolean hasLargeSample(SortedCursor entry, long storeHash) {
+        long hash = getFilterHash(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength(), storeHash);
+        return KeySample.getWeight(hash, 0, directory.sampleShift()) == 0
+                && KeySample.getWeight(hash, Integer.MAX_VALUE, directory.sampleShift()) != 0
+                && BloomFilter.mayContainHash(directory.sampleFilter(), KeySample.rehash(hash))
+                && mayContainKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength(), storeHash);
+    }
+
     boolean hasKeyClass(int keyClass) {
         return slicesByClass[keyClass] != null;
     }

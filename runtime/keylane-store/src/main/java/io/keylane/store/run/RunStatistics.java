@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /**
  * What compaction needs to know about a run. {@code expirySamples} holds evenly spaced quantiles of the expiry times
- * of its bytes. {@code overwrittenBytes} estimates the older values that the run's values replace.
+ * of its bytes. {@code overwrittenBytes} estimates the older values that the run's values replace, and the large ones that its tombstones hide.
  * Its entries were written between {@code startWatermark}, which may be {@link #UNKNOWN_WATERMARK}, and {@code endWatermark}.
  */
 public record RunStatistics(

@@ -33,6 +33,9 @@ public final class RunWriter {
     private int blockStart;
     private long tableHash;
 
+    /** Leaves a sixteenth of a free extent to the table's index. */
+    private long maxDataBytes;
+
     /** {@code buffer} and {@code hashBuffer} are scratch space that the caller may reuse for its next run. */
     public RunWriter(
             DataFile file,
@@ -61,7 +64,7 @@ public final class RunWriter {
         return buffer.getSize() - start;
     }
 
-    /** Adds to the estimate of the bytes in older runs that this run's values replace. */
+    /** Adds to the estimate of the bytes in older runs that this run's entries replace. */
     public void addOverwrittenBytes(long byteCount) {
         statistics.addOverwrittenBytes(byteCount);
     }
@@ -81,7 +84,8 @@ public final class RunWriter {
         int sharedLength = Keys.getCommonPrefixLength(previousKey, 0, previousKeyLength, key, offset, length);
         int size = buffer.getSize();
         // A table also ends where the first key byte changes, which keeps the common prefix of its index long.
-        boolean isTableFull = size >= (sharedLength == 0 ? layout.minTableBytes() : layout.tableBytes());
+        boolean isTableFull = size >= (sharedLength == 0 ? layout.minTableBytes() : layout.tableBytes())
+                || (size > 0 && (long) size + length + cellLength > maxDataBytes);
         sections.addKey(key, offset, length, sharedLength, tables.size() + (isTableFull ? 1 : 0));
         sections.addHash(hash, cellLength);
         if (size == 0 || isTableFull || size - blockStart + cellLength > layout.blockBytes()) {
@@ -117,6 +121,7 @@ public final class RunWriter {
         }
         if (buffer.getSize() == 0) {
             tableIndex.addPart(separator, offset, length, 0);
+            maxDataBytes = file.findMaxTableBytes() / 16 * 15;
         } else {
             finishBlock();
         }

@@ -1,6 +1,5 @@
 package io.keylane.store.lsm;
 
-import static io.keylane.store.StoreFixtures.copyShard;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Merges on a disk that is nearly full. */
 final class MergeSpaceTest {
@@ -123,35 +124,56 @@ final class MergeSpaceTest {
         assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
     }
 
-    @KnownIssue("The merge is due when a third of the shard is overwritten, and then no longer fits.")
+    @ParameterizedTest(name = "keyCount={0}, flushIntervalSeconds={1}, role={2}")
+    @CsvSource({"2000, 5, INDEPENDENT", "2000, 0, INDEPENDENT", "100, 0, INDEPENDENT", "100, 0, CONSUMER"})
+    void reclaimsOverwrittenValuesWhileMergeStillFits(int keyCount, int flushIntervalSeconds, Role role) {
+        limitDisk((long) keyCount * VALUE_BYTES * 11 / 4);
+        store.getRunExchange().orElseThrow().setRole(0, role);
+
+        for (int count = 0; count < 20; count++) {
+            overwriteValues(store, count % 5 * keyCount / 5, keyCount / 5);
+            runtime.runFor(Duration.ofSeconds(flushIntervalSeconds));
+        }
+
+        assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
+    }
+
+    @KnownIssue("A merge needs space for a second copy of its shard.")
     @Test
-    void failsToReclaimOverwrittenValuesWhileMergeStillFits() {
-        int keyCount = 2000;
-        disk.setCapacityBytes((long) keyCount * VALUE_BYTES * 11 / 4);
+    void failsToReclaimOverwrittenValuesOfShardThatTakesOverHalfOfDisk() {
+        limitDisk(LIVE_BYTES * 7 / 4);
 
         assertThatThrownBy(() -> {
                     for (int count = 0; count < 20; count++) {
-                        overwriteValues(store, count % 5 * keyCount / 5, keyCount / 5);
-                        runtime.runFor(Duration.ofSeconds(5));
+                        overwriteValues(store, count % 5 * KEY_COUNT / 5, KEY_COUNT / 5);
                     }
                 })
                 .hasMessageContaining("No space left");
     }
 
-    @KnownIssue("A shard keeps its outdated runs until the copy that replaces them is complete.")
     @Test
-    void failsToReplaceShardWhoseCopyFitsOnlyWithoutIt() {
-        overwriteValues(store);
-        LsmStateStore source = openStore(new SimulatedStoreDisk(), new SimpleMeterRegistry());
-        overwriteValues(source);
-        disk.setCapacityBytes(LIVE_BYTES * 3 / 2);
+    void delaysQueuedFlushesOfSeveralShardsUntilMergesHaveFreedSpace() {
+        limitDisk(4 * LIVE_BYTES * 7 / 4);
 
-        assertThatThrownBy(() -> copyShard(source, 0, store, 0)).hasMessageContaining("No space left");
+        for (int count = 0; count < 40; count++) {
+            Segment segment = createOverwrites(count % 10 * KEY_COUNT / 10, KEY_COUNT / 10);
+            for (int shard = 0; shard < 4; shard++) {
+                store.applySegment(shard, createPosition(epoch), segment.encode());
+            }
+            store.requestFlush();
+        }
+        runtime.runUntil(() -> {
+            store.checkRunning();
+            return IntStream.range(0, 4)
+                    .allMatch(shard -> store.getDurablePosition(shard).equals(createPosition(epoch)));
+        });
+
+        IntStream.range(0, 4)
+                .forEach(shard -> assertThat(scanShard(store, shard)).isEqualTo(expectedValues));
     }
 
-    @KnownIssue("A tombstone counts as the mean entry of the shard's oldest run, whatever it hides.")
     @Test
-    void failsToReclaimRemovedLargeValuesBesideManySmallOnes() {
+    void reclaimsRemovedLargeValuesBesideManySmallOnes() {
         Segment values = new Segment();
         Segment removals = new Segment();
         IntStream.range(0, 20_000).forEach(index -> values.put("small-" + index, "v"));
@@ -165,8 +187,21 @@ final class MergeSpaceTest {
             runtime.runFor(Duration.ofSeconds(30));
         }
 
-        assertThatThrownBy(() -> assertThat(getUsedBytes(meters)).isLessThan(LIVE_BYTES))
-                .isInstanceOf(AssertionError.class);
+        assertThat(getUsedBytes(meters)).isLessThan(LIVE_BYTES / 2.0);
+        assertThat(scanShard(store, 0)).hasSize(20_000);
+    }
+
+    @KnownIssue("A value counts as overwriting one of its own size.")
+    @Test
+    void failsToReclaimLargeValuesThatSmallOnesReplace() {
+        overwriteValues(store);
+        Segment replacements = new Segment();
+        IntStream.range(0, KEY_COUNT).forEach(index -> replacements.put("key-" + index, "v"));
+        store.applySegment(0, createPosition(++epoch), replacements.encode());
+        store.requestFlush();
+        runtime.runFor(Duration.ofSeconds(30));
+
+        assertThat(getUsedBytes(meters)).isGreaterThan(LIVE_BYTES);
     }
 
     @Test
@@ -184,6 +219,12 @@ final class MergeSpaceTest {
         assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
         store.close();
         assertThat(scanShard(openStore(disk, new SimpleMeterRegistry()), 0)).isEqualTo(expectedValues);
+    }
+
+    /** Returns after the store has measured the new capacity. */
+    private void limitDisk(long capacityBytes) {
+        disk.setCapacityBytes(capacityBytes);
+        runtime.runFor(Duration.ofSeconds(2));
     }
 
     /** Leaves runs whose merge is due, and waits for a copy. */
@@ -207,13 +248,18 @@ final class MergeSpaceTest {
         overwriteValues(target, 0, KEY_COUNT);
     }
 
-    private void overwriteValues(LsmStateStore target, int firstIndex, int keyCount) {
+    private Segment createOverwrites(int firstIndex, int keyCount) {
         Segment segment = new Segment();
         String value = String.valueOf(++epoch % 10).repeat(VALUE_BYTES);
         for (int index = firstIndex; index < firstIndex + keyCount; index++) {
             segment.put("key-" + index, value);
             expectedValues.put("key-" + index, value);
         }
+        return segment;
+    }
+
+    private void overwriteValues(LsmStateStore target, int firstIndex, int keyCount) {
+        Segment segment = createOverwrites(firstIndex, keyCount);
         target.applySegment(0, createPosition(epoch), segment.encode());
         target.requestFlush();
         runtime.runUntil(() -> {

@@ -44,6 +44,10 @@ public final class CompactionPolicy {
         EXPIRY,
         SPACE,
         RUN_COUNT,
+        /** The merge drops overwritten entries, and soon would not fit on the disk. */
+        LOW_SPACE,
+        /** The directories of the shard's runs exceed its share of the heap. */
+        LOW_MEMORY,
         /** One run moves to lower addresses, so that the data file can shrink. */
         RELOCATION
     }
@@ -145,6 +149,15 @@ public final class CompactionPolicy {
         }
     }
 
+    /** Returns the merge of the newer half of {@code runs}, and of the next ones that are no larger than its output. */
+    static Choice chooseNewestRuns(List<RunStatistics> runs) {
+        int end = runs.size() / 2;
+        while (end < runs.size() && runs.get(end).dataBytes() <= sumDataBytes(runs.subList(0, end))) {
+            end++;
+        }
+        return new Choice(0, end, Purpose.LOW_MEMORY);
+    }
+
     public static int getSizeRatio(long shardId) {
         return MIN_SIZE_RATIO + (int) (shardId % SIZE_RATIO_COUNT);
     }
@@ -160,7 +173,17 @@ public final class CompactionPolicy {
 
     /** Returns whether expired entries, and the entries that tombstones hide, take too much of the space. */
     public static boolean hasExcessGarbage(List<RunStatistics> runs, long watermark) {
-        return !runs.isEmpty() && estimateGarbageBytes(runs, watermark) >= MAX_GARBAGE_FRACTION * sumDataBytes(runs);
+        return !runs.isEmpty()
+                && Math.max(estimateGarbageBytes(runs, watermark), (double) sumRemovedLargeBytes(runs))
+                        >= MAX_GARBAGE_FRACTION * sumDataBytes(runs);
+    }
+
+    /** A run's values replace about their own size, so what it hides beyond that is {@link RemovedValues}. */
+    private static long sumRemovedLargeBytes(List<RunStatistics> runs) {
+        return runs.stream()
+                .filter(run -> run.tombstoneCount() > 0)
+                .mapToLong(run -> Math.max(0, run.overwrittenBytes() - run.dataBytes()))
+                .sum();
     }
 
     private static double estimateGarbageBytes(List<RunStatistics> runs, long watermark) {
@@ -176,6 +199,13 @@ public final class CompactionPolicy {
     /** Returns whether a merge of all runs frees enough to be due where disk space is scarce. */
     static boolean hasReclaimableOverwrites(List<RunStatistics> runs) {
         return runs.size() > 1 && 3 * sumOverwrittenBytes(runs) >= sumDataBytes(runs);
+    }
+
+    /** Returns the fraction of the bytes that a merge of all {@code runs} would drop as overwritten. */
+    static double getOverwrittenFraction(List<RunStatistics> runs) {
+        return runs.size() < 2
+                ? 0
+                : (double) sumOverwrittenBytes(runs.subList(0, runs.size() - 1)) / sumDataBytes(runs);
     }
 
     /** Errs on the low side, because a merge that fails is only repeated later, and one that never starts frees nothing. */

@@ -10,7 +10,6 @@ import io.keylane.store.lsm.core.StoreContext;
 import io.keylane.store.lsm.core.StoreLock;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunBoundary;
-import io.keylane.store.run.RunStatistics;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -33,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * waits for the producer's merged run.
  *
  * <p>A merge that does not fit on the disk is postponed, because a store that has stopped cannot trim the node's log.
+ * While {@link SpaceReservations space is low}, merges are local and not paced, because flushes may wait for them.
  */
 public final class Compactor {
 
@@ -60,6 +60,7 @@ public final class Compactor {
     private final StoreLock lock;
     private final Committer committer;
     private final MergeSpace space;
+    private final SpaceReservations reservations;
     private final int threadCount;
 
     /** A deleted shard keeps its state while a merge still refers to it. */
@@ -83,6 +84,7 @@ public final class Compactor {
         this.context = context;
         this.committer = committer;
         space = new MergeSpace(context, committer);
+        reservations = new SpaceReservations(context, committer, space);
         threadCount = context.getSizes().mergeThreadCount();
         lock = context.lock();
     }
@@ -137,7 +139,7 @@ public final class Compactor {
         }
         if (chooseLocalMerge(shard).isPresent()) {
             candidates.add(shard);
-            if (shard.view.runs().length >= URGENT_RUN_COUNT) {
+            if (shard.view.runs().length >= URGENT_RUN_COUNT || exceedsMemoryShare(shard)) {
                 urgentCandidates.add(shard);
             }
         }
@@ -147,11 +149,58 @@ public final class Compactor {
     public void updateSpace() {
         space.measureSpace();
         try (var unused = lock.acquire()) {
-            if (hasPostponedMerge || space.isScarce() || space.hasExcessFreeExtents()) {
+            reservations.chooseDueShard(this::canMergeForSpace);
+            if (hasPostponedMerge || reservations.isSpaceLow() || space.isScarce() || space.hasExcessFreeExtents()) {
                 hasPostponedMerge = false;
                 context.shards().listShards().forEach(this::addCandidate);
             }
         }
+    }
+
+    /** Follows a flush, without the lock. */
+    public void updateSpaceIfOutdated() {
+        if (space.isMeasurementOutdated()) {
+            updateSpace();
+        }
+    }
+
+    /** The caller must not hold the lock. */
+    void updateSpaceAfterRelease() {
+        try (var unused = lock.acquireWithoutSignal()) {
+            if (!needsSpaceUpdate()) {
+                return;
+            }
+        }
+        updateSpace();
+    }
+
+    private boolean canMergeForSpace(Shard shard) {
+        return shard.corruption == null
+                && !shard.isRestore
+                && !getState(shard).isFullMergeRequested
+                && getState(shard).mergeRetryNanos <= context.runtime().getNanos();
+    }
+
+    /** Returns whether flushes of {@code byteCount} must leave the space to a merge. The caller holds the lock. */
+    public boolean delaysFlush(long byteCount) {
+        return reservations.delaysFlush(byteCount);
+    }
+
+    /** Needs no lock, nor do the next three methods. */
+    public long getReservedDiskBytes() {
+        return reservations.getFileGrowthBytes();
+    }
+
+    public long getReusableDiskBytes() {
+        return space.getUsableBytes();
+    }
+
+    public boolean needsSnapshotSpace() {
+        return reservations.needsSnapshotSpace();
+    }
+
+    public long getAvailableDiskBytes() {
+        return space.getAvailableCopyBytes();
     }
 
     /** Follows a merge of the shard that has filled the disk. Returns false if the store cannot continue without it. */
@@ -170,18 +219,21 @@ public final class Compactor {
     }
 
     private boolean admitMerge(Shard shard, Choice choice) {
-        List<RunStatistics> inputs =
-                selectInputs(shard, choice).stream().map(Run::getStatistics).toList();
         boolean isAdmitted = isMergeAwaited(shard)
                 || (getState(shard).mergeRetryNanos <= context.runtime().getNanos()
-                        && space.hasSpaceFor(
-                                CompactionPolicy.estimateOutputBytes(inputs, shard.flushedPosition.watermark())));
+                        && reservations.hasSpaceFor(shard, estimateOutputBytes(shard, selectInputs(shard, choice))));
         hasPostponedMerge |= !isAdmitted;
         return isAdmitted;
     }
 
+    private static long estimateOutputBytes(Shard shard, List<Run> inputs) {
+        return CompactionPolicy.estimateOutputBytes(
+                inputs.stream().map(Run::getStatistics).toList(), shard.flushedPosition.watermark());
+    }
+
     /** The caller holds the lock, as for the next two methods. */
     public void recordFlush(long byteCount) {
+        reservations.recordFlush(byteCount);
         smallMergePacer.recordFlush(byteCount, context.runtime().getNanos());
         largeMergePacer.recordFlush(byteCount, context.runtime().getNanos());
         copyPacer.recordFlush(byteCount, context.runtime().getNanos());
@@ -189,6 +241,7 @@ public final class Compactor {
     }
 
     void recordStep(Merge merge, long byteCount) {
+        reservations.recordStep(merge, byteCount);
         if (isPaced(merge)) {
             getPacer(merge).recordWork(byteCount, context.runtime().getNanos());
         }
@@ -201,6 +254,7 @@ public final class Compactor {
     /** Pacing must not lead to a write stall. A restore has no flushes, and its copies are paced instead. */
     private boolean isPaced(Merge merge) {
         return urgentCandidates.isEmpty()
+                && (merge.isPurge() || !reservations.mayDelayFlushes())
                 && !merge.shard().isRestore
                 && merge.shard().view.runs().length < URGENT_RUN_COUNT;
     }
@@ -218,9 +272,17 @@ public final class Compactor {
 
     private boolean waitsForCopy(Shard shard) {
         return context.getRole(shard) == Role.CONSUMER
+                && !reservations.isSpaceLow()
                 && !getState(shard).isMergeLocal
                 && !getState(shard).isFullMergeRequested
-                && shard.view.runs().length < URGENT_RUN_COUNT;
+                && shard.view.runs().length < URGENT_RUN_COUNT
+                && !exceedsMemoryShare(shard);
+    }
+
+    /** True only for many shards in little memory. */
+    private boolean exceedsMemoryShare(Shard shard) {
+        long maxRunCount = context.budget().getMaxRunCount(context.shards().getShardCount());
+        return maxRunCount < URGENT_RUN_COUNT && shard.view.runs().length >= maxRunCount;
     }
 
     /** Returns the consumers that need a merge. The caller holds the lock, as for the next four methods. */
@@ -254,6 +316,11 @@ public final class Compactor {
     /** The caller holds the lock. */
     boolean canBeginMerge() {
         return !urgentCandidates.isEmpty() || (smallMergeCount == 0 && !candidates.isEmpty());
+    }
+
+    /** The caller holds the lock. */
+    boolean needsSpaceUpdate() {
+        return reservations.isReleaseComplete();
     }
 
     /** Returns null if the next candidate no longer needs a merge. {@link #endMerge} must follow any other result. */
@@ -311,6 +378,13 @@ public final class Compactor {
         if (!shard.isRestore && (space.isScarce() || space.hasExcessFreeExtents())) {
             choices = Stream.concat(choices, listSpaceSavingChoices(runs));
         }
+        if (!shard.isRestore && exceedsMemoryShare(shard)) {
+            choices = Stream.concat(
+                    choices, Stream.of(CompactionPolicy.chooseNewestRuns(CompactionPolicy.getStatistics(runs))));
+        }
+        if (reservations.isDue(shard) && runs.length > 1) {
+            choices = Stream.of(new Choice(0, runs.length, Purpose.LOW_SPACE));
+        }
         if (getState(shard).isFullMergeRequested) {
             choices = Stream.concat(
                     Stream.of(new Choice(0, runs.length, Purpose.SPACE)),
@@ -327,7 +401,7 @@ public final class Compactor {
             return Stream.of(new Choice(0, runs.length, Purpose.SPACE));
         }
         return IntStream.range(0, runs.length)
-                .filter(index -> space.needsRelocation(runs[index]))
+                .filter(index -> space.needsRelocation(runs[index], reservations.getLargestShardBytes()))
                 .mapToObj(index -> new Choice(index, index + 1, Purpose.RELOCATION));
     }
 
@@ -350,16 +424,19 @@ public final class Compactor {
         boolean isLarge = isLarge(inputs);
         largeMergeCount += isLarge ? 1 : 0;
         smallMergeCount += isLarge ? 0 : 1;
-        return isPurge
-                ? createPurgeStep(shard, inputs, isLarge)
-                : new Merge(
-                        shard,
-                        inputs,
-                        List.of(),
-                        Arrays.copyOfRange(runs, choice.end(), runs.length),
-                        isLarge,
-                        false,
-                        choice.purpose());
+        if (isPurge) {
+            return createPurgeStep(shard, inputs, isLarge);
+        }
+        Merge merge = new Merge(
+                shard,
+                inputs,
+                List.of(),
+                Arrays.copyOfRange(runs, choice.end(), runs.length),
+                isLarge,
+                false,
+                choice.purpose());
+        reservations.reserveSpace(merge, estimateOutputBytes(shard, inputs));
+        return merge;
     }
 
     /** A purge rewrites one time partition after the other, oldest first, so it keeps them and needs space for only one. */
@@ -434,9 +511,12 @@ public final class Compactor {
     }
 
     void endMerge(Merge merge) {
+        context.runs().releaseRuns(merge.inputs());
+        context.runs().releaseRuns(merge.hidingRuns());
         try (var unused = lock.acquire()) {
             merge.inputs().forEach(getState(merge.shard()).compactingRuns::remove);
             merge.hidingRuns().forEach(getState(merge.shard()).compactingRuns::remove);
+            reservations.releaseSpace(merge);
             if (merge.isLarge()) {
                 largeMergeCount--;
                 // Other shards may have been refused a large merge.
@@ -446,7 +526,5 @@ public final class Compactor {
                 addCandidate(merge.shard());
             }
         }
-        context.runs().releaseRuns(merge.inputs());
-        context.runs().releaseRuns(merge.hidingRuns());
     }
 }

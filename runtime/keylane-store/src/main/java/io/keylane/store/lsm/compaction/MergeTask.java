@@ -39,13 +39,14 @@ public final class MergeTask implements BackgroundTask {
         if (merge != null) {
             return compactor.getNextStepNanos(merge);
         }
-        return compactor.canBeginMerge() ? NOW : NEVER;
+        return compactor.canBeginMerge() || compactor.needsSpaceUpdate() ? NOW : NEVER;
     }
 
     @Override
     public void runStep() {
         Compactor.Merge merge = currentMerge;
         if (merge == null) {
+            compactor.updateSpaceAfterRelease();
             currentMerge = compactor.beginNextMerge();
         } else if (merge.shard().isDeleted) {
             endMerge(merge);

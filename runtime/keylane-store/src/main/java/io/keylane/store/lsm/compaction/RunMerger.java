@@ -49,6 +49,7 @@ public final class RunMerger {
     /** The sources whose keys the output omits. */
     private Set<SortedCursor> hidingSources = Set.of();
 
+    private RemovedValues removedValues;
     private boolean keepsTombstones;
     private long workBytes;
     private long reclaimedExpiry = Long.MIN_VALUE;
@@ -65,6 +66,7 @@ public final class RunMerger {
         this.context = context;
         this.shard = shard;
         this.olderRuns = olderRuns;
+        removedValues = new RemovedValues(shard, null);
         hasForeignSamples = Arrays.stream(olderRuns).anyMatch(Run::hasForeignFilters);
         this.startWatermark = startWatermark;
         this.endWatermark = endWatermark;
@@ -134,6 +136,7 @@ public final class RunMerger {
                 TimePartitions.findStartWatermark(inputs),
                 inputs.get(0).endWatermark(),
                 scratch);
+        merger.removedValues = new RemovedValues(merge.shard(), merge.inputs().get(inputs.size() - 1));
         merger.hidingSources = Set.copyOf(sources.subList(0, merge.hidingRuns().size()));
         return merger;
     }
@@ -209,6 +212,7 @@ public final class RunMerger {
         if (keepsTombstones || mayContainKey(olderRuns, entry, hash)) {
             // A deleted or expired entry must go on hiding older values of its key.
             writer.addTombstone(entry, hash);
+            writer.addOverwrittenBytes(keepsTombstones ? 0 : removedValues.estimateRemovedBytes(entry, hash));
         }
     }
 

@@ -53,6 +53,7 @@ public final class Committer implements BackgroundTask {
     private long committedChangeCount;
     private long nextSyncNanos = NEVER;
     private int syncCount;
+    private boolean isReleasingRuns;
     private volatile int manifestBytes;
 
     public Committer(StoreContext context) {
@@ -75,6 +76,11 @@ public final class Committer implements BackgroundTask {
                 || obsoleteDataBytes > context.runs().getDataBytes() / DATA_BYTES_PER_OBSOLETE_BYTE) {
             requestCommit();
         }
+    }
+
+    /** Returns whether the next commit frees runs. The caller holds the lock. */
+    public boolean hasObsoleteRuns() {
+        return !obsoleteRuns.isEmpty() || isReleasingRuns;
     }
 
     /** Has the recorded changes committed without delay. The caller holds the lock. */
@@ -139,6 +145,7 @@ public final class Committer implements BackgroundTask {
                     .map(ShardState::new)
                     .toList();
             releasedRuns = List.copyOf(obsoleteRuns);
+            isReleasingRuns = !releasedRuns.isEmpty();
             obsoleteRuns.clear();
             obsoleteMemoryBytes = 0;
             obsoleteDataBytes = 0;
@@ -160,6 +167,7 @@ public final class Committer implements BackgroundTask {
             states.forEach(
                     state -> state.shard().durablePosition = state.entry().position());
             committedChangeCount = capturedChangeCount;
+            isReleasingRuns = false;
         }
     }
 

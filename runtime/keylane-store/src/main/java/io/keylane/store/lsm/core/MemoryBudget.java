@@ -13,6 +13,14 @@ import java.util.concurrent.Executor;
 public record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSizes sizes) {
     private static final long MIN_TOTAL_BYTES = 64 << 10;
 
+    /** The smallest {@code storage.cache}. Only simulations have less. */
+    private static final long MIN_DIRECTORY_BYTES = 16 << 20;
+
+    private static final int DIRECTORY_BYTES_PER_RUN = 3 << 10;
+
+    /** With fewer runs, nearly each flush would rewrite the shard. */
+    private static final int MIN_RUN_COUNT = 6;
+
     /** Up to this size, a block costs the device no more than a smaller one. */
     private static final int PAGE_BLOCK_BYTES = 4 << 10;
 
@@ -55,6 +63,12 @@ public record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, 
     /** Returns the metadata of replaced runs at which a commit, which frees it, is no longer delayed. */
     long getMaxObsoleteBytes() {
         return totalBytes / 64;
+    }
+
+    /** Returns the run count per shard at which the directories of {@code shardCount} shards fill the budget. */
+    public long getMaxRunCount(int shardCount) {
+        long runCount = Math.max(MIN_DIRECTORY_BYTES, totalBytes) / DIRECTORY_BYTES_PER_RUN / Math.max(1, shardCount);
+        return Math.max(MIN_RUN_COUNT, runCount);
     }
 
     /** Bounds the time and scratch space of one sort or rehash. */

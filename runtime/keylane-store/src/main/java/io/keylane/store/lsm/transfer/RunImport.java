@@ -162,15 +162,17 @@ public final class RunImport implements ShardImport {
 
     @Override
     public double getCopiedFraction() {
+        long totalBytes = laterRuns.stream().mapToLong(RunSummary::byteCount).sum();
+        return totalBytes == 0 ? 1 : 1 - (double) getMissingBytes() / totalBytes;
+    }
+
+    @Override
+    public long getMissingBytes() {
         synchronized (copies) {
-            double totalBytes = 0;
-            double copiedBytes = 0;
-            for (RunSummary run : laterRuns) {
-                totalBytes += (double) run.byteCount();
-                copiedBytes += (double) run.byteCount()
-                        * (isClosed || findLaterRun(run.runId()) != null ? 1 : copies.getCopiedFraction(run.runId()));
-            }
-            return totalBytes == 0 ? 1 : copiedBytes / totalBytes;
+            return laterRuns.stream()
+                    .filter(run -> !isClosed && findLaterRun(run.runId()) == null)
+                    .mapToLong(run -> (long) ((double) run.byteCount() * (1 - copies.getCopiedFraction(run.runId()))))
+                    .sum();
         }
     }
 

@@ -109,6 +109,7 @@ public final class ShardImporter {
         try (var unused = lock.acquire()) {
             committer.waitForCommit();
         }
+        compactor.updateSpace();
     }
 
     private void replaceShard(RunImport runImport) {

@@ -7,8 +7,8 @@ import io.keylane.store.lsm.core.Shard;
 import io.keylane.store.memtable.Memtable;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The sealed memtables, until runs replace them. Callers hold the {@code StoreLock}. */
@@ -25,8 +25,8 @@ final class FlushQueue {
 
     private final Deque<SealedMemtable> queuedMemtables = new ArrayDeque<>();
 
-    /** The shards whose oldest memtable a task is flushing. */
-    private final Set<Shard> flushingShards = new HashSet<>();
+    /** The size of each shard's oldest memtable that a task is flushing. */
+    private final Map<Shard, Long> flushingBytesByShard = new HashMap<>();
 
     private long queuedBytes;
 
@@ -41,7 +41,7 @@ final class FlushQueue {
         for (SealedMemtable sealedMemtable : queuedMemtables) {
             Shard shard = sealedMemtable.shard();
             if ((shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null)
-                    && !flushingShards.contains(shard)
+                    && !flushingBytesByShard.containsKey(shard)
                     && sealedMemtable.isOldest()) {
                 return sealedMemtable;
             }
@@ -51,12 +51,21 @@ final class FlushQueue {
 
     /** Keeps other tasks from the shard until {@link #removeMemtable}. */
     void beginFlush(SealedMemtable sealedMemtable) {
-        flushingShards.add(sealedMemtable.shard());
+        flushingBytesByShard.put(
+                sealedMemtable.shard(), sealedMemtable.memtable().getMemoryBytes());
+    }
+
+    long getFlushingBytes() {
+        long byteCount = 0;
+        for (long memtableBytes : flushingBytesByShard.values()) {
+            byteCount += memtableBytes;
+        }
+        return byteCount;
     }
 
     void removeMemtable(SealedMemtable sealedMemtable) {
         if (queuedMemtables.remove(sealedMemtable)) {
-            flushingShards.remove(sealedMemtable.shard());
+            flushingBytesByShard.remove(sealedMemtable.shard());
             queuedBytes -= sealedMemtable.memtable().getMemoryBytes();
         }
     }

@@ -83,9 +83,7 @@ public final class Flusher {
 
             @Override
             public long getDueNanos() {
-                return currentFlush != null
-                                || (runningFlushCount >= taskIndex
-                                        && writeBuffer.getFlushQueue().findFlushableMemtable() != null)
+                return currentFlush != null || (runningFlushCount >= taskIndex && findNextMemtable() != null)
                         ? NOW
                         : NEVER;
             }
@@ -101,6 +99,17 @@ public final class Flusher {
                 }
             }
         };
+    }
+
+    /** The caller holds the lock. */
+    private @Nullable SealedMemtable findNextMemtable() {
+        FlushQueue queue = writeBuffer.getFlushQueue();
+        SealedMemtable sealed = queue.findFlushableMemtable();
+        return sealed == null
+                        || compactor.delaysFlush(
+                                queue.getFlushingBytes() + sealed.memtable().getMemoryBytes())
+                ? null
+                : sealed;
     }
 
     private void finishFlush(Flush flush) {
@@ -121,13 +130,14 @@ public final class Flusher {
             runningFlushCount--;
         }
         recycleMemtable(flush.sealed());
+        compactor.updateSpaceIfOutdated();
     }
 
     private @Nullable Flush beginFlush(RunMerger.Scratch scratch) {
         SealedMemtable sealed;
         long previousWatermark;
         try (var unused = lock.acquire()) {
-            sealed = writeBuffer.getFlushQueue().findFlushableMemtable();
+            sealed = findNextMemtable();
             if (sealed == null) {
                 return null;
             }
