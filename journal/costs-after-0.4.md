@@ -7,6 +7,8 @@ All runs passed verification at 300,000 events/s. Nothing was tuned.
 |---|---|---|---|
 | `11bd7881` | 41,459 / 42,055 / 39,865 | 176 / 178 / 189 | 37,169; 195 ms |
 | `83cf9c8a` | 42,752 / 41,602 / 42,082 | 183 / 180 / 178 | 44,508; 177 ms |
+| `11bd7881`, second series | 40,808 / 42,147 / 42,384 | 185 / 180 / 180 | 34,062; 302 ms |
+| `2a5d76f7`, second series | 43,407 / 45,629 / 40,375 | 186 / 191 / 167 | 38,875; 194 ms |
 
 The ranges overlap, so no cost shows. `83cf9c8a` has the barrier for the coordinators' backups, the new repairs and the held watermarks. The benchmark uses none of the features whose
 costs are only stated in [bugs](bugs): orderings, panes, broadcast state, lookups and savepoints. The largest of those is that an S3 increment now reads all the runs that it shares.

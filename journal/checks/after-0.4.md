@@ -17,11 +17,12 @@ Twelve of the last 23 came from earlier fixes. The authors of fixes found two mo
 
 ## Scripts
 
-On `29d0cdd7`, all 36 scripts for losses passed, and 56 of 60 for wrong answers; the other four have been fixed since. Each later fix ran its own scripts, on its own build, with these exceptions:
+On `2a5d76f7`, one run each: 172 of the 173 scripts for the bugs of 0.4.0 pass, and 150 of the 152 for earlier bugs. **[api-6](../bugs/api-6-regression.md) fails again**, and listed-8 and power-7 are incomplete.
+The 22 controls of leaks and security pass there; other controls ran only on the builds of their fixes. Limits of that evidence:
 
 - listed-8's script missed its moment, so only a simulation shows the fix. The script of savepoints-7 no longer interrupts its savepoint; `BucketRaceTest` forces that race.
 - endpoints-12's script passed without a failing writer, so it did not exercise the fix. Variants with a lower quota did.
-- The controls of storage-5, repair-3, operator-3 and endpoints-12 did not run.
+- The controls of operator-3 and endpoints-12's quota case did not run.
 - `core/random_operations.py --seed=731` reports a bug, because its model still expects a longer TTL to discard a new entry.
 
 ## Not done
@@ -36,7 +37,7 @@ On `29d0cdd7`, all 36 scripts for losses passed, and 56 of 60 for wrong answers;
 
 ## Costs to reconsider
 
-The [main job](../costs-after-0.4.md) showed none at `83cf9c8a`, and has not been compared since. Measured once each, on a shared machine:
+The [main job](../costs-after-0.4.md) shows none at `2a5d76f7`. Measured once each, on a shared machine:
 
 - A pattern with an exclusion took 40 s instead of 12 s, and a join 77 s instead of 61 s.
 
