@@ -94,9 +94,7 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             return decoder.decodeRecord(copy);
         } catch (MalformedBytesException exception) {
             // The original lacks the refused bytes if the decoder has changed them.
-            throw exception.isFromFormat() && InvalidRecordException.isDeclaredBy(exception, () -> copy)
-                    ? new MalformedBytesException(String.valueOf(exception.getMessage()), exception)
-                    : exception;
+            throw InvalidRecordException.declareIfRefused(exception, () -> copy);
         }
     }
 

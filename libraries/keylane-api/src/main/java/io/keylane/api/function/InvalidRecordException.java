@@ -30,4 +30,15 @@ public class InvalidRecordException extends IllegalArgumentException {
         byte[] input = exception instanceof MalformedBytesException malformed ? malformed.getInput() : null;
         return isDeclaredBy(exception) || (input != null && RecordContent.containsInput(record.get(), input));
     }
+
+    /**
+     * Turns a format's refusal of bytes in {@code otherForm} into a declaration, and returns any other {@code exception} itself.
+     *
+     * @param otherForm supplies bytes that stand for the step's input, but that the input does not contain
+     */
+    public static MalformedBytesException declareIfRefused(MalformedBytesException exception, Supplier<?> otherForm) {
+        return exception.isFromFormat() && isDeclaredBy(exception, otherForm)
+                ? new MalformedBytesException(String.valueOf(exception.getMessage()), exception)
+                : exception;
+    }
 }

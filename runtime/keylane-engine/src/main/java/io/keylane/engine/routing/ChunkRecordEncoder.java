@@ -4,10 +4,12 @@ import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.engine.keyed.OperatorKey;
 import io.keylane.engine.keyed.SizeLimits;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +51,18 @@ public final class ChunkRecordEncoder {
 
     /** Throws if the receiver could not read the key or the record. Only the sender has the input for a dead letter. */
     public void checkReadable(Operation.Process<Object, Object, Object> operation) {
-        decodeKey(operation);
-        decodeRecord(operation);
+        try {
+            decodeKey(operation);
+            decodeRecord(operation);
+        } catch (MalformedBytesException exception) {
+            // A format names the whole array, unless the job's serializer has passed it a copy.
+            throw InvalidRecordException.declareIfRefused(
+                    exception,
+                    () -> List.of(
+                            writer.getArray(),
+                            copyKey(),
+                            Arrays.copyOfRange(writer.getArray(), keyLength, writer.getSize())));
+        }
     }
 
     public int getKeyHash() {

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,17 @@ class RecordOutcomeTest {
             return value;
         }
 
+        /** In "NAME-format", a built-in format refuses the serialized bytes, or a copy; in "NAME-response", other bytes. */
+        private void checkBytes(String name, String value, ByteReader reader) {
+            if (value.startsWith("bad") && step.equals(name + "-format")) {
+                Serializers.LONG.read(reader);
+            } else if (value.startsWith("bad") && step.equals(name + "-copy-format")) {
+                Serializers.LONG.read(new ByteReader(value.getBytes(StandardCharsets.UTF_8)));
+            } else if (value.startsWith("bad") && step.equals(name + "-response")) {
+                Serializers.LONG.read(new ByteReader("503".getBytes(StandardCharsets.UTF_8)));
+            }
+        }
+
         Serializer<String> createSerializer(String name) {
             return new Serializer<>() {
                 @Override
@@ -76,7 +88,9 @@ class RecordOutcomeTest {
 
                 @Override
                 public String read(ByteReader reader) {
-                    return checkValue(name + "-read", Serializers.STRING.read(reader));
+                    String value = Serializers.STRING.read(reader);
+                    checkBytes(name, value, reader);
+                    return checkValue(name + "-read", value);
                 }
 
                 @Override
@@ -101,6 +115,12 @@ class RecordOutcomeTest {
         "record-read, 4, true",
         "key-read, 1, false",
         "key-read, 4, false",
+        "record-format, 1, false",
+        "record-format, 4, false",
+        "record-format, 4, true",
+        "key-format, 4, false",
+        "record-copy-format, 4, false",
+        "key-copy-format, 4, false",
         "value-write, 1, false",
         "map-key-write, 1, false",
         "sink, 1, false"
@@ -165,6 +185,11 @@ class RecordOutcomeTest {
         scenario.commitInput();
 
         assertThat(scenario.outputs).containsExactly("dead bad");
+    }
+
+    @Test
+    void keepsRecordIfSerializerCannotParseResponse() {
+        assertRecordIsKept(new Fault("record-response", new IllegalStateException("Unused")));
     }
 
     @Test
