@@ -32,7 +32,7 @@ Some right values are now incomplete for one longest window: those of all keys a
 After another keyed operator, timers emit times that no source has had, so a lowered watermark marks all times that the wrong one had expired.
 
 **An export of 0.4.0** (rolling-1) has no TTL in its header, and at first the importing version's stood for it. But each head has its expiry and its latest time, which give the exported TTL (`ExportedTtls`).
-A state without any line counts as expired up to the watermark. The import reads the export up to the first head of each rolling state before it starts.
+A state without any line counts as expired up to the watermark. 
 `ExportedRollingStatesTest.marksExpiredInputOfEarlierReleaseByExportedTtl` and `marksAllInputOfEarlierReleaseIfStateHasNoEntry` replace the test of the former estimate.
 
 **No fix exists** for two cases, which are now in `guarantees.md` and `upgrades.md`:
@@ -43,6 +43,6 @@ A state without any line counts as expired up to the watermark. The import reads
   "Incomplete" would be wrong for each such younger job, for up to a whole window.
 
 A second model checked both arguments. The first holds. The second does not: the guide permits "incomplete" wherever a state may lack a record, and this fix already accepts that for one window.
-So that case is open as [rolling-1](rolling-1-export-before-window-filled.md).
+That case became [rolling-1](rolling-1-export-before-window-filled.md), and is fixed.
 
 For the input of 0.4.0, which stored no read times, the estimate from watermarks remains.

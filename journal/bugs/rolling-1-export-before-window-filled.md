@@ -1,12 +1,19 @@
-# rolling-1: an export of 0.4.0 from before a longer window had filled (open)
+# rolling-1: an export of 0.4.0 from before a longer window had filled
 
-**Found by** a model's review of [features-2](features-2-completeness-from-watermarks.md), which had declared the case unfixable. It was not run on a cluster.
+**Found by** a model's review of [features-2](features-2-completeness-from-watermarks.md), which had declared the case unfixable.
 
-**Steps.** On 0.4.0, lengthen a rolling state's longest window, and export before that has filled. Import the export. `isComplete()` is true, although the shorter window has expired records of the longer one.
+**Steps.** On 0.4.0, lengthen a rolling state's longest window, and export before that has filled. Import the export. `isComplete()` was true, although the shorter window had expired records of the longer one.
 
-**Cause.** The export shows only the present TTL, which the import applies to all earlier input.
+**Cause.** The export shows only the present TTL, which the import applied to all earlier input.
 
-**A fix, not tried for lack of time.** The import finds the oldest record of each rolling state, and marks the earlier input as missed. It would read all heads and nodes before it starts.
-A job whose input is shorter than the window would be incomplete until that has filled.
+**Fix.** What had expired at a change of the TTL stays expired, so each exported head or node is later than all lost records. The import marks the times before the earliest such entry as missed,
+plus the difference between the key groups' watermarks. The minimum over any part of the entries is a valid bound, so it reads only the first million lines of each rolling state.
 
-**Test.** `ExportedRollingStatesTest.failsToMarkInputThatShorterWindowOfEarlierReleaseHasExpired`. Upgrading the cluster before the export avoids it.
+| Rejected | Why |
+|---|---|
+| The oldest record, as first planned | An idle key's head keeps records that are up to a short window older than those that other keys have lost. |
+| All input up to the watermark | Each import of 0.4.0 would be incomplete for a whole window. |
+
+**Tests.** `ExportedRollingStatesTest.marksInputThatShorterWindowOfEarlierReleaseHasExpired` was the expected failure. `marksExpiredInputOfEarlierReleaseByExportedTtl` got an older node, since its export was that of this bug.
+
+**Cost.** After an import of 0.4.0, a job that is younger than its window, or has few keys and no nodes, is incomplete until the window has passed its earliest entry. An export with fewer lines is read twice.

@@ -113,7 +113,7 @@ public final class ExportedRollingStates {
                 return schema;
             }
             long expiredTime = lacksExpiredTime(header, schema)
-                    ? watermarks.computeMaxExpiredEventTime(schema, ttls.getTtlMillis(schema))
+                    ? ttls.computeMaxExpiredEventTime(schema, watermarks)
                     : Objects.requireNonNullElse(entry.maxExpiredEventTime, Long.MIN_VALUE);
             return MissedInputTracker.markExpiredInput(
                     catalog, applyEntry(schema, entry), watermarks, expiredTime, maxWatermark);

@@ -1,7 +1,6 @@
 package io.keylane.transfer.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,7 +15,6 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.TimeRanges;
-import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.load.ExportFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportedRollingStatesTest {
     private static final JobGraph ROLLING_JOB = createRollingJob(1000);
+    private static final String HEAD_LINE = "{'operator':'op','key':1,'state':'features','value':'AcIDAgE=','expiry':%d}";
 
     /** A source that the job no longer has reached the expiry limit of 900. */
     private static final JobWatermarks WATERMARKS = new JobWatermarks(
@@ -100,27 +99,22 @@ class ExportedRollingStatesTest {
         }
     }
 
-    /** The head has a record at 450, and the importing version a TTL of 1000 ms. */
+    /** The head has a record at 450, a node has the earliest unexpired time, and the importing version has a TTL of 1000 ms. */
     @ParameterizedTest(name = "exportedTtlMillis={0}")
     @ValueSource(longs = {100, 1000, 3000})
     void marksExpiredInputOfEarlierReleaseByExportedTtl(long ttlMillis) throws IOException {
-        String line = "{'operator':'op','key':1,'state':'features','value':'AcIDAgE=','expiry':%d}"
-                .formatted(450 + ttlMillis - 1);
+        String lines = "\n{'operator':'op','key':1,'state':'features-nodes','map_key':1,'value':'','expiry':501}\n"
+                + HEAD_LINE.formatted(450 + ttlMillis - 1);
 
-        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + "\n" + line)))
+        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + lines)))
                 .isEqualTo(500 - ttlMillis + 1);
     }
 
-    /** The window grew from 50 to 1000 ms at the watermark of 490, when the records up to 440 had expired. */
-    @KnownIssue("The import takes the present TTL of an export of 0.4.0 for that of all its input.")
+    /** The window grew from 50 to 1000 ms at a watermark of up to 498, so the records up to 449 may have expired. */
     @Test
-    void failsToMarkInputThatShorterWindowOfEarlierReleaseHasExpired() throws IOException {
-        String line = "{'operator':'op','key':1,'state':'features','value':'AcIDAgE=','expiry':1449}";
-
-        long maxMissedTime = computeMaxMissedTime(importState(exportAsEarlierRelease() + "\n" + line));
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(maxMissedTime).isGreaterThanOrEqualTo(440));
+    void marksInputThatShorterWindowOfEarlierReleaseHasExpired() throws IOException {
+        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + "\n" + HEAD_LINE.formatted(1449))))
+                .isEqualTo(449);
     }
 
     @Test
