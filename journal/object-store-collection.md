@@ -59,4 +59,4 @@ no abortion by a deletion; no deletion of ended attempts, or that of running one
 ## Servers without conditional deletions
 
 On a server without conditional deletions, a delayed DELETE can remove the manifest of a later savepoint with the same name. The manual promises the key `manifest.json`, and a deletion must remove it.
-Such a server applies that request to whatever has the key, and cannot tell a repetition from the first. A client cannot revoke it either. Another name avoids it, which a schedule always chooses. That does not prove that the savepoint must be lost with the key, so it is [a known issue](bugs/uploads-3-delayed-deletion-of-manifest.md).
+Such a server applies that request to whatever has the key, and cannot tell a repetition from the first. A client cannot revoke it either. Another name avoids it, which a schedule always chooses. That does not prove that the savepoint must be lost with the key, and [a copy under a unique name](bugs/uploads-3-delayed-deletion-of-manifest.md) now keeps it.

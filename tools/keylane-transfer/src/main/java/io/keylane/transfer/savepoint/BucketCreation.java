@@ -229,6 +229,7 @@ final class BucketCreation extends BucketUpdate {
             if (savepoint.readManifestBytes() == null && pool.store().tryCreateObject(upload, bytes)) {
                 // Some servers confirm the abortion of an upload whose completion has begun.
                 savepoint.checkRunsRetained(runs);
+                copyManifest();
                 tryCleanUp(() -> {
                     pool.deleteObjects(isOnlyAttempt ? replacedReferences : ownReferences);
                     pool.collectGarbage();

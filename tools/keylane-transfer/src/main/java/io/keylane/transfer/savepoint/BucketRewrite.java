@@ -23,6 +23,10 @@ final class BucketRewrite extends BucketUpdate {
         earlierReferences = pool.listReferences(savepoint.getPrefix());
         VersionedContent manifest = pool.store().readObject(savepoint.getManifestName());
         if (manifest == null) {
+            savepoint.getManifestCopies().restoreManifest();
+            manifest = pool.store().readObject(savepoint.getManifestName());
+        }
+        if (manifest == null) {
             throw SavepointManifest.createIncompleteFailure(savepoint);
         }
         replacedManifest = manifest;
@@ -38,6 +42,7 @@ final class BucketRewrite extends BucketUpdate {
         if (!tryWriteManifest(bytes, runs)) {
             throw discardUpdate(finalReferences);
         }
+        copyManifest();
         pool.deleteObjects(earlierReferences);
         pool.deleteObjects(ownReferences);
         deleteReplacedFiles(runs);

@@ -62,6 +62,13 @@ abstract sealed class BucketUpdate implements SavepointUpdate permits BucketCrea
         savepoint.checkRunSizes(runs);
     }
 
+    /** Follows the write of the manifest, and precedes the deletion of any references. */
+    final void copyManifest() throws IOException {
+        if (!savepoint.getManifestCopies().tryWriteCopy()) {
+            throw new ConflictException(savepoint);
+        }
+    }
+
     /** Deletes the objects of an update whose manifest can no longer be written. */
     final ConflictException discardUpdate(ObjectName finalReferences) throws IOException {
         pool.store().deleteObject(finalReferences);

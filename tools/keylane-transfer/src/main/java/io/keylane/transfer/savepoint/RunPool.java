@@ -228,9 +228,9 @@ record RunPool(ObjectStore store, ObjectName parent) {
         Set<String> savedNames = ConcurrentHashMap.newKeySet();
         if (!unreferencedNames.isEmpty()) {
             runForEach(listSavepoints(), savepoint -> {
-                VersionedContent manifest = store.readObject(savepoint.resolveChild(SavepointManifest.FILE_NAME));
+                byte[] manifest = new ManifestCopies(store, savepoint).readManifestOrCopy();
                 if (manifest != null) {
-                    savedNames.addAll(ManifestEnvelope.parseObjectNames(manifest.bytes()));
+                    savedNames.addAll(ManifestEnvelope.parseObjectNames(manifest));
                 }
             });
         }

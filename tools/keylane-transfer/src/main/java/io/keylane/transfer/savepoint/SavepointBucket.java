@@ -50,6 +50,10 @@ final class SavepointBucket extends SavepointStorage {
         return access.objectStore().getStore();
     }
 
+    ManifestCopies getManifestCopies() throws IOException {
+        return new ManifestCopies(getStore(), prefix);
+    }
+
     RunPool getPool() throws IOException {
         if (prefix.key().isEmpty() || List.of(prefix.key().split("/", -1)).contains(RunPool.DIRECTORY_NAME)) {
             throw new StartupException("%s cannot be a savepoint: expected s3://BUCKET/PREFIX, without the name %s"
@@ -125,12 +129,20 @@ final class SavepointBucket extends SavepointStorage {
         List<String> objectNames = manifest == null ? List.of() : ManifestEnvelope.parseObjectNames(manifest);
         List<SavepointStorage> sharers = new ArrayList<>();
         for (ObjectName sibling : pool.listSavepoints()) {
-            if (!getStore().listObjects(sibling, SavepointManifest.FILE_NAME).containsKey(SavepointManifest.FILE_NAME)
-                    && !Collections.disjoint(pool.readReferencedNames(sibling), objectNames)) {
-                sharers.add(new SavepointBucket(sibling, access));
+            var candidate = new SavepointBucket(sibling, access);
+            if (!candidate.hasManifest() && !Collections.disjoint(pool.readReferencedNames(sibling), objectNames)) {
+                sharers.add(candidate);
             }
         }
         return sharers;
+    }
+
+    private boolean hasManifest() throws IOException {
+        return listNames().stream().anyMatch(SavepointBucket::isManifestName);
+    }
+
+    private static boolean isManifestName(String name) {
+        return name.equals(SavepointManifest.FILE_NAME) || ManifestCopies.isCopyName(name);
     }
 
     @Override
@@ -140,8 +152,7 @@ final class SavepointBucket extends SavepointStorage {
 
     @Override
     byte @Nullable [] readManifestBytes() throws IOException {
-        VersionedContent manifest = getStore().readObject(getManifestName());
-        return manifest == null ? null : manifest.bytes();
+        return getManifestCopies().readManifestOrCopy();
     }
 
     /** Locks nothing. A reader that a rewrite or deletion overtakes fails on a missing object, and {@link RunSavepoint} reads the manifest again. */
@@ -254,12 +265,17 @@ final class SavepointBucket extends SavepointStorage {
         for (String name : names) {
             if (!RunPool.isReferencesName(name)
                     && !RunFile.isRunName(name)
-                    && !name.equals(SavepointManifest.FILE_NAME)
+                    && !isManifestName(name)
                     && !name.equals(SavepointLock.FILE_NAME)) {
                 throw new StartupException(
                         "Nothing was deleted: %s has %s, which belongs to no savepoint".formatted(prefix, name));
             }
         }
+        ManifestCopies copies = getManifestCopies();
+        copies.deleteCopies(names.stream()
+                .filter(ManifestCopies::isCopyName)
+                .map(prefix::resolveChild)
+                .toList());
         abortUploads(listManifestUploads());
         // A delayed request must not delete the manifest of a later savepoint.
         VersionedContent manifest =
@@ -267,9 +283,15 @@ final class SavepointBucket extends SavepointStorage {
         if (manifest != null) {
             getStore().deleteVersion(getManifestName(), manifest.version());
         }
+        // Another command may have copied the manifest meanwhile.
+        List<ObjectName> laterCopies = copies.abortUploadsAndListCopies();
+        if (names.stream().anyMatch(SavepointBucket::isManifestName)
+                && getStore().readObject(getManifestName()) == null) {
+            copies.deleteCopies(laterCopies);
+        }
         requireNoManifest();
         for (String name : names) {
-            if (!name.equals(SavepointManifest.FILE_NAME)) {
+            if (!isManifestName(name)) {
                 getStore().deleteObject(prefix.resolveChild(name));
             }
         }

@@ -1,13 +1,11 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.storage.object.ObjectName;
 import io.keylane.storage.object.ObjectStoreException;
-import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
 import java.io.IOException;
 import java.time.Duration;
@@ -149,9 +147,8 @@ class BucketRaceTest {
         assertThat(store.objects).isEmpty();
     }
 
-    @KnownIssue("uploads-3: without conditional deletions, nothing ties a request to one manifest.")
     @Test
-    void failsToKeepLaterSavepointWhenUnconditionalDeletionIsRepeated() throws IOException {
+    void keepsLaterSavepointWhenUnconditionalDeletionIsRepeated() throws IOException {
         TestSavepoints.createSavepoint(savepoint, null, RUN);
         new MemoryObjectStore(store) {
             @Override
@@ -163,9 +160,14 @@ class BucketRaceTest {
 
         TestSavepoints.createSavepoint(savepoint, null, RUN);
         delayedWrites.forEach(Runnable::run);
+        assertThat(TestSavepoints.restoreKeys(savepoint)).isEqualTo(Set.copyOf(RUN.keys()));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(savepoint.readManifestBytes()).isNotNull());
+        eraseKey(savepoint, "counts", false);
+        delayedWrites.forEach(Runnable::run);
+        assertThat(TestSavepoints.restoreKeys(savepoint)).containsExactly("kept");
+
+        savepoint.deleteSavepoint();
+        assertThat(store.objects).isEmpty();
     }
 
     @Test

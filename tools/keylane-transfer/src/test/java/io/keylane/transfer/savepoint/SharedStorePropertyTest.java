@@ -63,9 +63,17 @@ class SharedStorePropertyTest {
     private String commandKinds;
     private String previousName = MANUAL_NAMES.get(0);
     private int minSeriesCount;
+    private boolean hasConditionalDeletions = true;
 
     static LongStream generateSeeds() {
         return LongStream.range(0, Long.getLong("keylane.seed-count", 60));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void restoresEachConfirmedSavepointWithoutConditionalDeletions(long seed) throws IOException {
+        hasConditionalDeletions = false;
+        restoresEachConfirmedSavepoint(seed);
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -176,6 +184,15 @@ class SharedStorePropertyTest {
             @Override
             void sendWrite(ObjectName object, Runnable write) throws IOException {
                 client.sendWrite(object, write);
+            }
+
+            @Override
+            public void deleteVersion(ObjectName object, String expectedVersion) throws IOException {
+                if (hasConditionalDeletions) {
+                    super.deleteVersion(object, expectedVersion);
+                } else {
+                    deleteObject(object);
+                }
             }
         };
         try {

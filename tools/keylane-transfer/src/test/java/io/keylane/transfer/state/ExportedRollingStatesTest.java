@@ -29,7 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportedRollingStatesTest {
     private static final JobGraph ROLLING_JOB = createRollingJob(1000);
-    private static final String HEAD_LINE = "{'operator':'op','key':1,'state':'features','value':'AcIDAgE=','expiry':%d}";
+    private static final String HEAD_LINE =
+            "{'operator':'op','key':1,'state':'features','value':'AcIDAgE=','expiry':%d}";
 
     /** A source that the job no longer has reached the expiry limit of 900. */
     private static final JobWatermarks WATERMARKS = new JobWatermarks(
