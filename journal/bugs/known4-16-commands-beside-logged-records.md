@@ -17,19 +17,11 @@ A rollback by flow control defers no key, because its marks need the records in 
 | Dropping the key's logged records | It loses their output, and other keys' records can still add map entries. |
 | Erasing again after the replay, without the command | The coordinators would have to keep the keys. |
 
-**Open: the half-applied record.** A record can go to a local key, which commits and publishes, and to a remote one, which fails later. Published output cannot be withdrawn.
-Preventing it needs both workers to commit that record together, which is an aligned epoch; a job that sends each record to two operators would have no other. Refusing the skip would remove no effect, and block the job.
-`skip` says when the record was logged. `LoggedRecordScenarioTest.failsToRemoveCommittedEffectOfSkippedRecord` shows it.
+**Open: the half-applied record.** A record can go to a local key, which commits and publishes, and to a remote one, which fails later. [No fix keeps the other promises](known4-16-half-applied-skip.md).
 
-**Open: lookups.** A shard has its own worker's records up to a checkpoint's offsets, and those of the others up to its cursors. Only a worker can apply the rest, and serving only aligned checkpoints would make lookups arbitrarily stale under load.
-`failsToLookUpEffectOfLoggedRecord` shows it.
+**Lookups** lacked logged records too. They now [state the input that they reflect](known4-16-lookup-lacks-logged-records.md).
 
-A second attempt built the remaining option: the leader aligns each epoch while a gateway subscribes to the job. In the simulation, a lookup after a crash then had the logged record.
-But one paused worker stopped the commits of all: `namesListedCheckpointInEachLookupWhileWorkerIsPaused` saw 1 checkpoint instead of over 5. That is `checkpoint.mode=aligned` for each job with a gateway, so it was discarded.
-Aligning only some epochs has the same fault from the next such epoch on. Refusing keys with a logged record would refuse a hot key for ever, and was not built.
-On a cluster with 400 records/s, three workers and faults, 14% to 24% of the results lacked a logged record.
-
-**Fixed in that attempt: unlisted commits.** Lookups during a replay named its steps, which the history omitted (90 of 37,750 results; now 0 of 38,010).
+**Unlisted commits.** Lookups during a replay named its steps, which the history omitted (90 of 37,750 results; now 0 of 38,010).
 They are listed as `REPLAYED`, and not as `COMPLETED`, so that no recovery appears to end earlier. The history now always keeps the last completed checkpoint, which a long replay would displace.
 Tests: `listsReplayStepThatLookupNames` and `ClusterStateTest.keepsLastCompletedCheckpointThroughLongReplay`. Cost: a new outcome in the snapshots (version 5) and in `checkpoints`.
 

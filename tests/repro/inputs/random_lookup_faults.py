@@ -67,6 +67,8 @@ def check_history(lookups, input_rows, offsets_by_checkpoint):
                 violations.append(("two states of one checkpoint", operator, result))
             if offsets := offsets_by_checkpoint.get(result["checkpoint"]):
                 check_counts["offsets"] += 1
+                check_counts["applied_offsets"] += bool(result["appliedOffsets"])
+                offsets = offsets | {row["partition"]: row["offset"] for row in result["appliedOffsets"]}
                 if count != bisect.bisect_left(offsets_by_card[card], offsets[partitions[card]]):
                     violations.append(("offsets", operator, result))
             if "earlier" in lookup:
@@ -92,7 +94,7 @@ def poll_checkpoints(keylane, offsets_by_checkpoint, is_stopped):
         with suppress(RunError):
             response = json.loads(keylane.run_keylane("checkpoints", "--json", "--limit=1000").stdout)
             for checkpoint in response["checkpoints"] if isinstance(response, dict) else response:
-                if checkpoint["outcome"].upper() == "COMPLETED":
+                if checkpoint["outcome"].upper() in ("COMPLETED", "REPLAYED"):
                     offsets_by_checkpoint[checkpoint["identifier"]] = {row["partition"]: row["offset"] for row in checkpoint["source_offsets"]}
 
 
@@ -109,8 +111,7 @@ def run_scenario(options, cleanup, directory):
     cleanup.callback(recorder.kill)
     offsets_by_checkpoint, is_stopped = {}, threading.Event()
     cleanup.callback(is_stopped.set)
-    if not options.elastic:
-        threading.Thread(target=poll_checkpoints, args=(keylane, offsets_by_checkpoint, is_stopped), daemon=True).start()
+    threading.Thread(target=poll_checkpoints, args=(keylane, offsets_by_checkpoint, is_stopped), daemon=True).start()
     faults = [(action, role) for action in ("kill", "pause") for role in ("worker", "storage", "coordinator")]
     faults += [("wipe", "storage"), ("kill-all", "storage"), ("kill-all", "worker"), ("upgrade", "worker"), ("restore", "worker")]
     generator.shuffle(faults)
@@ -153,7 +154,7 @@ def run_scenario(options, cleanup, directory):
     kafka.run_tool("stop-load")
     lookups = [json.loads(line) for line in history_file.read_text().split("\n")[:-1]]
     violations, check_counts = check_history(lookups, kafka.read_topic("input"), dict(offsets_by_checkpoint))
-    if not violations and (check_counts["keys"] < 1000 or not (options.elastic or check_counts["offsets"])):
+    if not violations and (check_counts["keys"] < 1000 or not check_counts["offsets"]):
         raise RunError(f"Too few checks: {check_counts}")
     return bool(violations), f"{fault_count} faults, {dict(check_counts)}, {dict(Counter(row[0] for row in violations))} {violations[:8]}"
 

@@ -146,13 +146,19 @@ public final class GatewayClient {
                     body.path("code").asText("unknown"),
                     body.path("error").asText("the response is not from a gateway"));
         }
+        List<List<KeyValues.AppliedOffset>> offsetLists = new ArrayList<>();
+        for (JsonNode offsets : body.path("applied_offsets")) {
+            offsetLists.add(List.of(MAPPER.treeToValue(offsets, KeyValues.AppliedOffset[].class)));
+        }
         List<KeyValues> results = new ArrayList<>();
         for (JsonNode result : body.path("results")) {
+            JsonNode offsetsIndex = result.get("applied_offsets_index");
             results.add(new KeyValues(
                     result.path("key"),
                     body.path("job_instance_id").asText(),
                     result.path("checkpoint").asText(),
-                    result.path("values")));
+                    result.path("values"),
+                    offsetsIndex == null ? List.of() : offsetLists.get(offsetsIndex.asInt())));
         }
         return results;
     }

@@ -6,8 +6,20 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The states of one key at one checkpoint. {@code values} has a field for each state that is not empty. */
-public record KeyValues(JsonNode key, String jobInstanceId, String checkpoint, JsonNode values) {
+/**
+ * The states of one key at one checkpoint. {@code values} has a field for each state that is not empty.
+ *
+ * @param appliedOffsets the partitions in which {@code values} end before the offset of an elastic checkpoint; otherwise empty
+ */
+public record KeyValues(
+        JsonNode key, String jobInstanceId, String checkpoint, JsonNode values, List<AppliedOffset> appliedOffsets) {
+    public KeyValues(JsonNode key, String jobInstanceId, String checkpoint, JsonNode values) {
+        this(key, jobInstanceId, checkpoint, values, List.of());
+    }
+
+    /** The values have the effects of the partition's records before {@code offset}, and of no other. */
+    public record AppliedOffset(String source, int partition, long offset) {}
+
     /** {@code mapKey} is null for an element of a list. */
     public record Entry(@Nullable JsonNode mapKey, JsonNode value) {}
 

@@ -28,6 +28,7 @@ class GatewayClientTest {
             "{\"key\":\"a\",\"checkpoint\":\"1-5\",\"values\":{\"rate\":%s}}".formatted(NUMBER);
 
     private HttpServer server;
+    private String results = "[%1$s,%1$s]".formatted(RESULT);
 
     @AfterEach
     void stopServer() {
@@ -51,6 +52,18 @@ class GatewayClientTest {
     }
 
     @Test
+    void resolvesAppliedOffsetsOfEachResult() throws Exception {
+        results = "[%s,{'applied_offsets_index':0}],'applied_offsets':[[{'source':'input','partition':3,'offset':17}]]"
+                .replace('\'', '"')
+                .formatted(RESULT);
+        var client = new GatewayClient(startServer(true), "token", HttpClient.newHttpClient(), Duration.ofMinutes(1));
+
+        assertThat(client.lookUpKeys(QUERY))
+                .map(KeyValues::appliedOffsets)
+                .containsExactly(List.of(), List.of(new KeyValues.AppliedOffset("input", 3, 17)));
+    }
+
+    @Test
     void pythonClientPrintsResultsUnchanged(@TempDir Path directory) throws Exception {
         Path tokenFile = Files.writeString(directory.resolve("reader.token"), "token");
         Process process = new ProcessBuilder(
@@ -69,8 +82,8 @@ class GatewayClientTest {
     }
 
     private URI startServer(boolean finishesBody) throws IOException {
-        byte[] body = "{\"results\":[%1$s,%1$s],\"job_instance_id\":\"first\"}"
-                .formatted(RESULT)
+        byte[] body = "{\"results\":%s,\"job_instance_id\":\"first\"}"
+                .formatted(results)
                 .getBytes(UTF_8);
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {

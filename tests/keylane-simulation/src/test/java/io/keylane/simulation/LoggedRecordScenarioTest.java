@@ -22,6 +22,7 @@ import io.keylane.engine.replay.UnappliedRecordReader;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.LoggedInput.AppliedOffset;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
@@ -395,7 +396,8 @@ class LoggedRecordScenarioTest {
         assertThat(cluster.countCommittedRecords()).isEqualTo(3);
     }
 
-    @KnownIssue("known4-16: the workers commit the effects of one source record separately.")
+    @KnownIssue(
+            "known4-16: a worker publishes its effect of a record before another worker shows that the record fails.")
     @Test
     void failsToRemoveCommittedEffectOfSkippedRecord() {
         String localKey = streamKeys(false).findFirst().orElseThrow();
@@ -418,21 +420,37 @@ class LoggedRecordScenarioTest {
                 .isThrownBy(() -> assertThat(getOutput()).doesNotContain("copy of poison"));
     }
 
-    @KnownIssue("known4-16: only a worker can apply a logged record.")
     @Test
-    void failsToLookUpEffectOfLoggedRecord() {
+    void statesOffsetsBeforeLoggedRecordInLookup() {
         crashWithLoggedRecord();
-        String lastText = Serializers.STRING.fromBytes(lookUpKey().findValue(0));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(lastText).isEqualTo("logged"));
+        KeyState state = lookUpKey(key).join();
+
+        assertThat(Serializers.STRING.fromBytes(state.findValue(0))).isEqualTo("first");
+        assertThat(state.appliedOffsets()).containsExactly(new AppliedOffset("input", 0, 1));
+        assertThat(lookUpKey(streamKeys(false).findFirst().orElseThrow()).join().appliedOffsets())
+                .isEmpty();
+    }
+
+    @Test
+    void refusesLookupOfKeyWhoseRecordBlocksReplay() {
+        logPoisonRecord();
+
+        assertThatThrownBy(lookUpKey(key)::join).hasMessageContaining("may have only logged records of the key");
+
+        skipPoisonRecord();
+        assertThat(Serializers.STRING.fromBytes(lookUpKey(key).join().findValue(0)))
+                .isEqualTo("after");
     }
 
     @Test
     void listsReplayStepThatLookupNames() {
         logPoisonRecord();
 
-        String identifier = lookUpKey().getPosition().toString();
+        String identifier = lookUpKey(streamKeys(true).skip(1).findFirst().orElseThrow())
+                .join()
+                .getPosition()
+                .toString();
 
         assertThat(cluster.getLeader().listCheckpoints(null, null, 1000).checkpoints())
                 .filteredOn(summary -> summary.identifier().equals(identifier))
@@ -444,22 +462,20 @@ class LoggedRecordScenarioTest {
                 });
     }
 
-    private KeyState lookUpKey() {
+    private CompletableFuture<KeyState> lookUpKey(String lookupKey) {
+        SimulatedNode node = cluster.simulation.startNode("reader");
         LookupClient client = LookupClient.startClient(
-                cluster.simulation.startNode("reader"),
-                CustomJobCluster.COORDINATORS,
-                cluster.getName(),
-                Duration.ofSeconds(1),
-                Duration.ofSeconds(1));
+                node, CustomJobCluster.COORDINATORS, cluster.getName(), Duration.ofSeconds(1), Duration.ofSeconds(1));
         cluster.simulation.runFor(Duration.ofSeconds(1));
         int stateId = cluster.getJobRecord().catalog().getStateId("operator", LAST_TEXT.getName());
         CompletableFuture<List<KeyState>> states = client.readKeys(new Lookup(
                 client.getLatestView(),
-                List.of(Serializers.STRING.toBytes(key)),
+                List.of(Serializers.STRING.toBytes(lookupKey)),
                 new StateSelection(new int[] {stateId}, new int[0], 1, new byte[0]),
                 List.of(client.getLatestView().getPosition())));
         cluster.runUntil(states::isDone);
-        return states.join().get(0);
+        node.crash();
+        return states.thenApply(results -> results.get(0));
     }
 
     /** Has the short format of its delegate, as a JSON class with another time zone has. */

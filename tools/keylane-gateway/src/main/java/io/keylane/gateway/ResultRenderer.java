@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import io.keylane.api.rolling.RollingValues;
+import io.keylane.protocol.LoggedInput.AppliedOffset;
 import io.keylane.protocol.StateSchema;
 import io.keylane.stateclient.lookup.KeyState;
 import io.keylane.stateclient.lookup.Lookup;
@@ -15,7 +16,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Writes the JSON of a lookup's results. Keys and values have the JSON of an export. Thread-safe. */
 final class ResultRenderer {
@@ -41,10 +44,15 @@ final class ResultRenderer {
             JsonGenerator generator = JSON.createGenerator(output);
             generator.writeStartObject();
             generator.writeArrayFieldStart("results");
+            Map<List<AppliedOffset>, Integer> offsetIndexes = new LinkedHashMap<>();
             for (int index = 0; index < states.size(); index++) {
-                writeResult(generator, lookup.keys().get(index), states.get(index));
+                writeResult(generator, lookup.keys().get(index), states.get(index), offsetIndexes);
             }
             generator.writeEndArray();
+            if (!offsetIndexes.isEmpty()) {
+                generator.writeFieldName("applied_offsets");
+                FEATURE_WRITER.writeValue(generator, offsetIndexes.keySet());
+            }
             generator.writeStringField(
                     "job_instance_id", lookup.view().getLayout().jobInstanceId());
             generator.writeEndObject();
@@ -85,7 +93,12 @@ final class ResultRenderer {
         }
     }
 
-    private void writeResult(JsonGenerator generator, byte[] key, RollingLookups.KeyResult result) throws IOException {
+    private void writeResult(
+            JsonGenerator generator,
+            byte[] key,
+            RollingLookups.KeyResult result,
+            Map<List<AppliedOffset>, Integer> offsetIndexes)
+            throws IOException {
         KeyState state = result.state();
         int[] valueIds = state.selection().valueStateIds();
         int[] collectionIds = state.selection().collectionStateIds();
@@ -94,6 +107,11 @@ final class ResultRenderer {
                 .key()
                 .writeField(generator, "key", key);
         generator.writeStringField("checkpoint", state.getPosition().toString());
+        if (!state.appliedOffsets().isEmpty()) {
+            generator.writeNumberField(
+                    "applied_offsets_index",
+                    offsetIndexes.computeIfAbsent(state.appliedOffsets(), unused -> offsetIndexes.size()));
+        }
         generator.writeObjectFieldStart("values");
         for (int index = 0; index < valueIds.length; index++) {
             StateFormat format = formats.getFormat(state.view(), valueIds[index]);

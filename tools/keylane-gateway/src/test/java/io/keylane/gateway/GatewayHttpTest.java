@@ -22,10 +22,16 @@ import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.ConnectionLimiter;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.LogReplay;
+import io.keylane.protocol.LoggedInput;
+import io.keylane.protocol.LoggedInput.AppliedOffset;
+import io.keylane.protocol.LoggedInput.CursorOffsets;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.WorkerEpoch;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.LookupMessage.EntryPage;
@@ -64,6 +70,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,6 +131,7 @@ class GatewayHttpTest {
     private KeyStatus storageStatus = KeyStatus.OK;
     private byte[] storedValue = Serializers.forRecord(Profile.class).toBytes(new Profile(7));
     private String token;
+    private @Nullable LoggedInput loggedInput;
 
     @BeforeEach
     void startGateway() throws IOException {
@@ -154,6 +162,23 @@ class GatewayHttpTest {
                 .endsWith(
                         "{'results':[{'key':'zürich','checkpoint':'1-57','values':{'profile':{'count':7}}},"
                                 + "{'key':'a','checkpoint':'1-57','values':{'profile':{'count':7}}}],'job_instance_id':'first'}");
+    }
+
+    @Test
+    void listsAppliedOffsetsOfElasticCheckpointOnce() {
+        var workers = List.of(new WorkerEpoch(57, new int[] {0, 2}), new WorkerEpoch(57, new int[] {1, 0}));
+        loggedInput = new LoggedInput(
+                LogReplay.createInitial(1, new EpochVector(workers, new int[1], List.of(), "", List.of())),
+                false,
+                List.of(new CursorOffsets(1, 55, List.of(new AppliedOffset("input", 3, 17)))));
+        announceCatalog(2, new StateCatalog(StateSchema.describeGraph(createGraph(Profile.class))));
+
+        assertThat(postBody("{'operator':'card','keys':['a','b'],'states':['profile']}"))
+                .contains(
+                        "'key':'a','checkpoint':'1-57','applied_offsets_index':0,",
+                        "'key':'b','checkpoint':'1-57','applied_offsets_index':0,")
+                .endsWith(
+                        "],'applied_offsets':[[{'source':'input','partition':3,'offset':17}]],'job_instance_id':'first'}");
     }
 
     @Test
@@ -428,7 +453,8 @@ class GatewayHttpTest {
                         Map.of(),
                         0,
                         0,
-                        false));
+                        false,
+                        null));
         announceCatalog(2, catalog);
 
         assertThat(postBody(VALID_BODY)).contains("503", "has no job 'fraud'");
@@ -594,7 +620,8 @@ class GatewayHttpTest {
                         Map.of("card", new byte[1], "terminal", new byte[1]),
                         0,
                         0,
-                        false));
+                        false,
+                        loggedInput));
     }
 
     private KeyResult answerQuery(KeyQuery query) {

@@ -154,7 +154,8 @@ class RollingLookupsTest {
                         Map.of("card", new byte[1]),
                         0,
                         0,
-                        false));
+                        false,
+                        null));
         return checkpoint;
     }
 

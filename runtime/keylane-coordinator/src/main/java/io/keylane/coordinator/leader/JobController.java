@@ -7,6 +7,7 @@ import io.keylane.coordinator.leader.backup.JobBackups;
 import io.keylane.coordinator.leader.backup.LogLossDetector;
 import io.keylane.coordinator.leader.checkpoint.CheckpointInterval;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
+import io.keylane.coordinator.leader.checkpoint.CommittedOffsets;
 import io.keylane.coordinator.leader.checkpoint.IdleInput;
 import io.keylane.coordinator.leader.checkpoint.PartialCommitTimer;
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
@@ -66,6 +67,7 @@ final class JobController {
     final JobBackups backups;
     final ShardMonitor shards;
     final IncidentRecorder incidents;
+    final CommittedOffsets committedOffsets = new CommittedOffsets();
 
     /** Is completed by the leader, which drops this controller with the job. */
     @Nullable

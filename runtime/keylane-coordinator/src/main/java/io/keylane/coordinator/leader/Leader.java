@@ -91,8 +91,8 @@ public final class Leader implements MessageHandler {
         this.storageAdmin = new StorageAdmin(context, storage);
         this.erasures = new ErasureScheduler(context, storage);
         this.monitors = new JobMonitors(context, storage, registry, coordinators);
-        this.lookupSubscribers = new LookupSubscribers(context, storage.recovery::isPending);
         this.controllers = new JobControllers(context, storage);
+        this.lookupSubscribers = new LookupSubscribers(context, controllers, storage.recovery::isPending);
         storage.recovery.clusterBackups.requireBackup();
         listBackedUpJobs().forEach(job -> context.barrier.requireBackup(JobBackups.getPosition(job)));
         this.tickAction =
@@ -454,6 +454,11 @@ public final class Leader implements MessageHandler {
         @Override
         public Runnable visitJobUpdate(Change.JobUpdate update) {
             return () -> {
+                if (update instanceof Change.CompleteCheckpoint) {
+                    JobController controller = controllers.getController(jobName);
+                    JobRecord job = getJob(controller);
+                    controller.committedOffsets.recordCheckpoint(job, controller.getTracker(job));
+                }
                 lookupSubscribers.announceUpdate(jobName);
                 announceChange(update);
             };

@@ -25,9 +25,11 @@ final class LookupSubscribers {
 
     private final LeaderContext context;
     private final BooleanSupplier isRestoringJobs;
+    private final JobControllers controllers;
     private final Map<String, Subscriber> subscribers = new TreeMap<>();
 
-    LookupSubscribers(LeaderContext context, BooleanSupplier isRestoringJobs) {
+    LookupSubscribers(LeaderContext context, JobControllers controllers, BooleanSupplier isRestoringJobs) {
+        this.controllers = controllers;
         this.context = context;
         this.isRestoringJobs = isRestoringJobs;
     }
@@ -50,7 +52,8 @@ final class LookupSubscribers {
                             Map.of(),
                             subscription.sentNanos(),
                             0,
-                            false));
+                            false,
+                            null));
         }
     }
 
@@ -96,7 +99,11 @@ final class LookupSubscribers {
                         watermarks,
                         subscription.sentNanos(),
                         context.state.getHistory(job.name()).findPartialNumber(job.getCompleted()),
-                        job.attempt().isElastic()));
+                        job.attempt().isElastic(),
+                        controllers
+                                .getController(job.name())
+                                .committedOffsets
+                                .describeLoggedInput(job.recoveryPoint())));
     }
 
     private static Map<String, byte[]> encodeExpiryWatermarks(JobRecord job) {

@@ -29,8 +29,15 @@ public final class JobModel {
      * The entries of one shard at one checkpoint, without those that are expired, and without those of windows.
      *
      * @param keyWatermarks the watermark of each key by operator and key, which is at least {@code watermark}
+     * @param offsets those of the checkpoint, by partition
+     * @param pendingRecords those before {@code offsets} that {@code entries} lack, except for those of windows
      */
-    public record ShardState(long watermark, Map<List<String>, Long> keyWatermarks, Set<StoredEntry> entries) {
+    public record ShardState(
+            long watermark,
+            Map<List<String>, Long> keyWatermarks,
+            Set<StoredEntry> entries,
+            List<Long> offsets,
+            List<KeyedOffset> pendingRecords) {
         /** Checks the entries that {@code holder} stores. It may or may not have reclaimed the expired ones. */
         public void checkEntries(List<StoredEntry> storedEntries, String holder) {
             Set<StoredEntry> unexpected = StoredEntry.renumberLists(storedEntries.stream()
@@ -100,6 +107,7 @@ public final class JobModel {
         long inputWatermark = computeMaxInputWatermark();
         checkOutputs(outputs, inputWatermark);
         List<ShardState> shards = new ArrayList<>();
+        List<Long> offsetList = Arrays.stream(offsets).boxed().toList();
         for (int keyGroup = 0; keyGroup < keyGroupWatermarks.length; keyGroup++) {
             long watermark = newKeyGroupWatermarks[keyGroup];
             if (watermark < keyGroupWatermarks[keyGroup] || watermark > delayWatermark(inputWatermark)) {
@@ -111,7 +119,12 @@ public final class JobModel {
                         keyGroupWatermarks[keyGroup],
                         delayWatermark(inputWatermark));
             }
-            shards.add(new ShardState(Math.min(watermark, highestSourceWatermark), new HashMap<>(), new HashSet<>()));
+            shards.add(new ShardState(
+                    Math.min(watermark, highestSourceWatermark),
+                    new HashMap<>(),
+                    new HashSet<>(),
+                    offsetList,
+                    new ArrayList<>()));
         }
         keyGroupWatermarks = newKeyGroupWatermarks.clone();
         keys.forEach((operatorKey, model) -> {
@@ -120,6 +133,8 @@ public final class JobModel {
             model.checkCut(getOperatorWatermark(eventTime, operatorKey.operator(), keyGroup), isAligned);
             long expiryWatermark = Math.min(model.getWatermark(), highestSourceWatermark);
             shard.keyWatermarks().put(List.of(operatorKey.operator(), operatorKey.key()), expiryWatermark);
+            model.streamPendingRecords().forEach(record -> shard.pendingRecords()
+                    .add(new KeyedOffset(operatorKey.key(), record.partition(), record.offset())));
             shard.entries()
                     .addAll(StoredEntry.renumberLists(
                             model.streamEntries().filter(entry -> !entry.isExpired(expiryWatermark))));
@@ -148,6 +163,29 @@ public final class JobModel {
         });
     }
 
+    /** Requires that {@code state} has the effects of exactly the key's records before {@code appliedOffsets}, which are by partition. */
+    public void checkAppliedOffsets(ShardState state, String key, Map<Integer, Long> appliedOffsets) {
+        List<KeyedOffset> expected = new ArrayList<>();
+        appliedOffsets.forEach((partition, appliedOffset) -> {
+            for (long offset = appliedOffset; offset < state.offsets().get(partition); offset++) {
+                input.findRecord(partition, offset).ifPresent(record -> program.operators().stream()
+                        .flatMap(operator -> program.selectKey(operator, record).stream())
+                        .filter(key::equals)
+                        .forEach(unused -> expected.add(new KeyedOffset(key, partition, record.offset()))));
+            }
+        });
+        Comparator<KeyedOffset> order =
+                Comparator.comparingInt(KeyedOffset::partition).thenComparingLong(KeyedOffset::offset);
+        List<KeyedOffset> pending = state.pendingRecords().stream()
+                .filter(record -> record.key().equals(key))
+                .sorted(order)
+                .toList();
+        if (!pending.equals(expected.stream().sorted(order).toList())) {
+            throw new PromiseViolation(
+                    P2, "A state with appliedOffsets=%s lacks %s, expected %s", appliedOffsets, pending, expected);
+        }
+    }
+
     private boolean isWindowRecord(KeyedOffset logged) {
         return program.features().window() != null
                 && logged.offset() < offsets[logged.partition()]
@@ -163,7 +201,9 @@ public final class JobModel {
                 Map.copyOf(state.keyWatermarks()),
                 state.entries().stream()
                         .map(entry -> internedEntries.computeIfAbsent(entry, unused -> entry))
-                        .collect(Collectors.toUnmodifiableSet()));
+                        .collect(Collectors.toUnmodifiableSet()),
+                state.offsets(),
+                List.copyOf(state.pendingRecords()));
     }
 
     /** Removes a key's state and timers from the next checkpoint on. */

@@ -3,6 +3,7 @@ package io.keylane.protocol.message;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.LoggedInput;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.StateCatalog;
@@ -64,6 +65,7 @@ public sealed interface LookupMessage extends Message {
      *     difference from that of the previous shard
      * @param partialNumber with the common commit, the {@link io.keylane.protocol.HistoryPosition} of {@code commits}
      * @param isElastic whether the next checkpoints may be partial
+     * @param loggedInput null if the state has all input up to the offsets of {@code commits}
      */
     record JobNotice(
             long term,
@@ -74,7 +76,8 @@ public sealed interface LookupMessage extends Message {
             Map<String, byte[]> expiryWatermarks,
             long subscriptionNanos,
             long partialNumber,
-            boolean isElastic)
+            boolean isElastic,
+            @Nullable LoggedInput loggedInput)
             implements LookupMessage {
         @Override
         public TrafficClass getTrafficClass() {

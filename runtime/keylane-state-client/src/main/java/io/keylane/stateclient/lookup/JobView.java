@@ -3,13 +3,20 @@ package io.keylane.stateclient.lookup;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.HistoryPosition;
+import io.keylane.protocol.LoggedInput;
+import io.keylane.protocol.LoggedInput.AppliedOffset;
+import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.message.LookupMessage.JobLayout;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** One committed revision of a job, as a reader sees it. Immutable. */
 public final class JobView {
@@ -17,6 +24,7 @@ public final class JobView {
     private final JobLayout layout;
     private final Map<String, long[]> expiryWatermarks = new HashMap<>();
     private final BitSet movingShards = new BitSet(0);
+    private final Map<Integer, Optional<List<AppliedOffset>>> appliedOffsetsByWorker = new ConcurrentHashMap<>();
 
     public JobView(JobNotice notice, JobLayout layout) {
         this.notice = notice;
@@ -54,8 +62,25 @@ public final class JobView {
         return new HistoryPosition(notice.commits().common(), notice.partialNumber());
     }
 
-    boolean isElastic() {
-        return notice.isElastic();
+    /** Returns the partitions in which the key's state ends before the commit's offset, or null if no offsets are known to describe it. */
+    @Nullable
+    List<AppliedOffset> findAppliedOffsets(int shard, byte[] key) {
+        LoggedInput input = notice.loggedInput();
+        if (input == null) {
+            return List.of();
+        } else if (input.isReplayStarted()) {
+            return input.isKeyReplayed(KeyGroups.hashKey(key, 0, key.length)) ? List.of() : null;
+        }
+        return appliedOffsetsByWorker
+                .computeIfAbsent(
+                        input.replay().vector().keyGroupWorkers()[shard],
+                        workerIndex -> Optional.ofNullable(input.findAppliedOffsets(workerIndex)))
+                .orElse(null);
+    }
+
+    /** Returns whether a later commit of the same attempt may lack logged records. */
+    boolean mayLogInput() {
+        return notice.isElastic() || notice.loggedInput() != null;
     }
 
     boolean isMoving(int shard) {

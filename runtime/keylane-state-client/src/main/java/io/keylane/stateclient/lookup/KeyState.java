@@ -3,6 +3,7 @@ package io.keylane.stateclient.lookup;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.HistoryPosition;
+import io.keylane.protocol.LoggedInput.AppliedOffset;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
@@ -15,8 +16,13 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The selected states of one key at one completed checkpoint. {@code view} describes it, or an earlier one of its attempt if no entry expires. Omits expired entries. */
-public record KeyState(JobView view, int shard, StateSelection selection, KeyResult result) {
+/**
+ * The selected states of one key at one completed checkpoint. {@code view} describes it, or an earlier one of its attempt if no entry expires. Omits expired entries.
+ *
+ * @param appliedOffsets replace the offsets of an elastic checkpoint in the partitions whose last records it has only logged for the key's worker
+ */
+public record KeyState(
+        JobView view, int shard, StateSelection selection, KeyResult result, List<AppliedOffset> appliedOffsets) {
     /** {@code mapKey} is the position of a list's element. */
     public record Element(byte[] mapKey, byte[] value) {}
 

@@ -1,6 +1,7 @@
 package io.keylane.stateclient.lookup;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.LoggedInput.AppliedOffset;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * shard's filters in memory, and to the next one if that refuses or is slow.
  *
  * <p>Invariant: a result is accepted only at a checkpoint that a leader has announced as the shard's commit. That notice has the
- * formats and expiry watermarks of exactly this checkpoint. While the leader is silent, two of the three replicas must give a final
+ * formats, expiry watermarks and applied input of exactly this checkpoint. While the leader is silent, two of the three replicas must give a final
  * result instead: one of them has each later segment that is committed, or knows of the move that has replaced it.
  *
  * <p>Thread ownership: the main loop, on which results also complete. Any thread may call the methods that do not handle messages.
@@ -257,7 +258,7 @@ public final class LookupClient implements MessageHandler {
         CheckpointId commit = view.getCommit(key.shard);
         return (result.checkpoint().equals(commit) && !key.minimum.isAfter(view.getPosition()))
                 || (result.checkpoint().isAfter(commit)
-                        && !view.isElastic()
+                        && !view.mayLogInput()
                         && result.checkpoint().attempt() == commit.attempt()
                         && !result.hasExpiringCell());
     }
@@ -299,10 +300,12 @@ public final class LookupClient implements MessageHandler {
         retainResult(pending, key, result, view, isEarly);
     }
 
-    /** Accepts {@code result} if it has a {@code view}, keeps it for its notice if {@code isEarly}, and otherwise drops it. */
+    /** Accepts {@code result} if a {@code view} describes its input, keeps it for its notice if {@code isEarly}, and otherwise drops it. */
     private void retainResult(
             PendingLookup pending, PendingKey key, KeyResult result, @Nullable JobView view, boolean isEarly) {
-        long addedBytes = (view != null || isEarly ? result.countBytes() : 0)
+        List<AppliedOffset> offsets = view == null ? null : view.findAppliedOffsets(key.shard, key.key);
+        key.hasUnknownInput = view != null && offsets == null;
+        long addedBytes = (offsets != null || isEarly ? result.countBytes() : 0)
                 - (key.earlyResult == null ? 0 : key.earlyResult.countBytes());
         pending.resultBytes += addedBytes;
         pendingBytes += addedBytes;
@@ -312,8 +315,8 @@ public final class LookupClient implements MessageHandler {
                     pending, Reason.OVERLOADED, "More than %d MiB are being read".formatted(MAX_PENDING_BYTES >> 20));
         } else if (isEarly) {
             lookupsAwaitingNotice.add(pending);
-        } else if (view != null) {
-            finishKey(pending, key, new KeyState(view, key.shard, pending.lookup.selection(), result));
+        } else if (view != null && offsets != null) {
+            finishKey(pending, key, new KeyState(view, key.shard, pending.lookup.selection(), result, offsets));
         }
     }
 
@@ -387,6 +390,9 @@ public final class LookupClient implements MessageHandler {
         CheckpointId commit = follower.getLatestView().getCommit(key.shard);
         if (key.earlyResult != null) {
             return "no leading coordinator has confirmed checkpoint %s".formatted(key.earlyResult.checkpoint());
+        } else if (key.hasUnknownInput) {
+            return "checkpoint %s may have only logged records of the key, and no worker has applied them yet"
+                    .formatted(follower.getLatestView().getPosition());
         } else if (key.hasOpenResult) {
             return "no leading coordinator is reachable, and a checkpoint after %s may have completed and changed the key, or its shard may have moved"
                     .formatted(commit);

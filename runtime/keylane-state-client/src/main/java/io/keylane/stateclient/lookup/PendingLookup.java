@@ -32,6 +32,9 @@ final class PendingLookup {
         /** Whether a result that was not final arrived while the leader was silent. */
         boolean hasOpenResult;
 
+        /** Whether the last result was dropped because no offsets describe it. */
+        boolean hasUnknownInput;
+
         @Nullable
         KeyState state;
 

@@ -19,6 +19,7 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNetwork;
+import io.keylane.stateclient.lookup.KeyState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,6 +51,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     private final Map<Integer, List<CheckpointId>> committedEpochs = new HashMap<>();
 
     private final Map<ShardCheckpoint, JobModel.ShardState> expectedStates = new HashMap<>();
+    private final Map<List<CheckpointId>, List<SourcePosition>> positionsByShardCommits = new HashMap<>();
     private CheckpointId completed = CheckpointId.INITIAL;
     private int unalignedRecoveryCount;
     private final Set<Integer> committedContinuations = new HashSet<>();
@@ -191,6 +193,22 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         return expected;
     }
 
+    /** Checks that a lookup's result reflects the offsets of its checkpoint, or the lower ones that it states. */
+    public void checkAppliedInput(String key, KeyState state) {
+        List<SourcePosition> positions =
+                positionsByShardCommits.get(IntStream.range(0, job.placement().getShardCount())
+                        .mapToObj(state.view()::getCommit)
+                        .toList());
+        // The model has no positions for a restore. Without its notice, a checkpoint is accepted only if the job logs
+        // no input.
+        if (positions != null && state.getCheckpoint().equals(state.view().getCommit(state.shard()))) {
+            Map<Integer, Long> offsets = new HashMap<>();
+            positions.forEach(position -> offsets.put(position.partition(), position.offset()));
+            state.appliedOffsets().forEach(applied -> offsets.put(applied.partition(), applied.offset()));
+            model.checkAppliedOffsets(getExpectedState(state.shard(), state.getCheckpoint()), key, offsets);
+        }
+    }
+
     public boolean hasJobId(int jobId) {
         return job != null && job.jobId() == jobId;
     }
@@ -245,6 +263,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         Map<ShardCheckpoint, JobModel.ShardState> savedStates = Map.copyOf(expectedStates);
         restoredEpoch = restored.epoch();
         expectedStates.clear();
+        positionsByShardCommits.clear();
         for (int shard = 0; shard < job.placement().getShardCount(); shard++) {
             committedEpochs.put(shard, new ArrayList<>(Collections.nCopies((int) restoredEpoch + 1, restored)));
             expectedStates.put(
@@ -285,6 +304,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             }
         }
         completed = checkpoint;
+        positionsByShardCommits.put(commits, point.positions());
         List<JobModel.ShardState> states = model.checkCheckpoint(
                 point.positions(),
                 point.keyGroupWatermarks(),

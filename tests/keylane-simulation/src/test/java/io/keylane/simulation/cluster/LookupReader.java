@@ -155,6 +155,7 @@ public final class LookupReader {
             // The model forgets a job that a restore has replaced.
             return;
         }
+        cluster.getChecker().checkAppliedInput(key, state);
         int[] valueIds = state.selection().valueStateIds();
         for (int index = 0; index < valueIds.length; index++) {
             var elements =
