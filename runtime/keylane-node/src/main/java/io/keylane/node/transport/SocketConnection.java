@@ -188,9 +188,14 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             }
             return;
         }
+        if (checkInputCut()) {
+            // The length limit of a frame depends on the preceding header, so dropped input is not decoded.
+            input.skipBytes(input.readableBytes());
+            return;
+        }
         ByteReader frame =
                 decoder.readFrame(input, nextSequenceNumber == 0 ? PACKET_HEADER_BYTES : Frames.MAX_MESSAGE_BYTES);
-        if (frame == null || checkInputCut()) {
+        if (frame == null) {
             return;
         }
         if (nextSequenceNumber == 0) {

@@ -177,6 +177,24 @@ class TcpTransportTest extends TransportFixture {
     }
 
     @Test
+    void hidesInjectedInboundPartitionFromSender() throws Exception {
+        TestNode client = startNode("client", false);
+        TestNode server = startNode("server", false);
+        client.transport.registerEndpoint(server.endpoint);
+        waitUntil(() -> client.transport.isConnected("server", TrafficClass.CONTROL));
+
+        server.sockets.setFaults(NetworkFaults.parse(Map.of("drop-from", "client")));
+        // The message is longer than a packet header.
+        client.transport.sendMessage("server", new RaftMessage(0, 1, new byte[100]));
+        waitUntil(() -> !client.transport.isConnected("server", TrafficClass.CONTROL));
+        assertThat(server.callIds).isEmpty();
+
+        server.sockets.setFaults(NetworkFaults.NONE);
+        assertThat(takeNext(server.callIds)).isEqualTo(1);
+        assertThat(client.disconnects).isEmpty();
+    }
+
+    @Test
     void dropsInjectedInputSilently() throws Exception {
         TestNode server = startNode("server", false);
 
