@@ -9,6 +9,7 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -118,6 +119,11 @@ public final class AdminClient {
                 connection.getOutputStream().close();
             }
             return readResponse(connection, challenge);
+        } catch (SocketTimeoutException exception) {
+            throw new IOException(
+                    "Node '%s' did not answer %s %s within %d ms"
+                            .formatted(target.nodeName(), method, path, responseTimeout.toMillis()),
+                    exception);
         } finally {
             connection.disconnect();
         }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,6 +32,7 @@ class AdminAuthenticationTest {
     private ClusterCredentials credentials;
     private AdminAuthenticator authenticator;
     private HttpServer mockServer;
+    private Duration responseTimeout = Duration.ofSeconds(10);
 
     @BeforeEach
     void startMockServer(@TempDir Path directory) throws IOException {
@@ -74,6 +76,7 @@ class AdminAuthenticationTest {
             exchange.close();
         });
         AdminClient.create(securityDirectory, false)
+                .withTimeout(responseTimeout)
                 .sendRequest(
                         "POST", new AdminTarget("storage", "storage-0", mockServer.getAddress()), "/stop", Map.of());
     }
@@ -97,6 +100,16 @@ class AdminAuthenticationTest {
                 .hasSize(2)
                 .noneMatch(
                         request -> request.contains(credentials.listAdminKeys().get(0)));
+    }
+
+    @Test
+    void namesNodeAndRequestAfterResponseTimeout() {
+        // The exchange stays open.
+        mockServer.createContext("/stop", exchange -> {});
+        responseTimeout = Duration.ofSeconds(5);
+        assertThatThrownBy(() -> callMockServer(mockServer.getAddress().getPort()))
+                .isInstanceOf(IOException.class)
+                .hasMessage("Node 'storage-0' did not answer POST /stop within 5000 ms");
     }
 
     @Test
