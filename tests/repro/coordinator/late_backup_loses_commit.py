@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A commit is lost with the coordinators' logs if the only storage node that has synced its backup starts last.
 
-A worker's report is delayed until the other storage nodes are paused, so one of four nodes syncs the commit. Then all nodes crash, coordinators lose
-their directories, and that node starts 12 s after the others. The job must resume with exactly-once output.
+A worker's report is delayed until the other storage nodes are paused, so at most one of four nodes syncs the commit. Then all nodes crash, coordinators lose
+their directories, and that node starts 45 s after the others. The job must resume with exactly-once output.
 By default, the node has no replica of shard 0, and all logs are lost. With --case=survivor it has one, and a follower is paused too and keeps its log.
 --control starts all storage nodes first.
 """
@@ -37,14 +37,14 @@ def run_log_loss(deployment, is_control):
     deployment.send_signal(signal.SIGSTOP, *other_names, *survivors)
     drop_reports(deployment, [])
     time.sleep(6)
-    require_result(output.read_results() > result_count, "output of a commit during the pause")
+    log_message(f"results that one sync has published: {output.read_results() - result_count}")
     log_message(f"before the crash: {deployment.describe_status()} {output.describe_results()}")
     deployment.end_nodes(*deployment.nodes)
     deployment.delete_data(*set(COORDINATOR_NAMES) - set(survivors))
     for name in [*(STORAGE_NAMES if is_control else other_names), *COORDINATOR_NAMES, "worker-0"]:
         deployment.start_node(name)
     require_result(deployment.wait_for_coordinators(120), "three ready coordinators")
-    time.sleep(12)
+    time.sleep(45)
     log_message(f"after the start: {deployment.describe_status()} {output.describe_results()}")
     if not is_control:
         deployment.start_node(last_name)

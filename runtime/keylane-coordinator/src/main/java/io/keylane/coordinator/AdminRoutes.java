@@ -53,7 +53,7 @@ final class AdminRoutes {
         }
         context.addAdminRoute("GET", "/status", query -> {
             // Without a backup, the status shows an earlier checkpoint than the previous leader may have shown.
-            awaitResult(callLeader(Leader::awaitBackups)
+            awaitResult(callLeader(leader -> leader.awaitBackups(query.get("job")))
                     .completeOnTimeout(false, STATUS_BACKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
             return callLeader(leader -> leader.getStatus(query.get("job"), "true".equals(query.get("keys"))));
         });
@@ -104,14 +104,14 @@ final class AdminRoutes {
                     query -> callLeader(leader -> leader.tryRegisterSavepoint(
                             new Change.RegisterSavepoint(parseSavepoint(query), isRegistered))));
         }
-        addConfirmedRoute("GET", "/checkpoints", query -> {
+        addJobRoute("GET", "/checkpoints", query -> {
             HistoryPosition after = query.containsKey("after") ? parseIdentifier(query.get("after")) : null;
             int limit = query.containsKey("limit")
                     ? parseNumber(query, "limit", Integer::parseInt)
                     : DEFAULT_CHECKPOINT_LIMIT;
             return callLeader(leader -> leader.listCheckpoints(query.get("job"), after, limit));
         });
-        addConfirmedRoute(
+        addJobRoute(
                 "POST",
                 "/skip",
                 query -> awaitResult(callLeader(leader -> leader.skipRecord(
@@ -120,7 +120,7 @@ final class AdminRoutes {
                         parseNumber(query, "partition", Integer::parseInt),
                         parseNumber(query, "offset", Long::parseLong),
                         query.getOrDefault("log_version", "")))));
-        addConfirmedRoute("POST", "/stop", query -> {
+        addJobRoute("POST", "/stop", query -> {
             // A stop that outlived its command would end the job later, with nobody to resume it.
             Duration timeout = query.containsKey("timeout_millis")
                     ? Duration.ofMillis(
@@ -132,10 +132,10 @@ final class AdminRoutes {
                 "POST",
                 "/imports/stop-job",
                 query -> awaitResult(callLeader(leader -> leader.stopJobForImport(query.get("job")))));
-        addConfirmedRoute(
+        addJobRoute(
                 "GET", "/recovery-point", query -> callLeader(leader -> leader.describeCheckpoint(query.get("job"))));
         addConfirmedRoute("GET", "/output", query -> callLeader(leader -> leader.describeOutput(query.get("job"))));
-        addConfirmedRoute(
+        addJobRoute(
                 "POST",
                 "/pins",
                 query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(
@@ -156,11 +156,20 @@ final class AdminRoutes {
                 }));
     }
 
-    /** Delays the response until the state that it reflects has a backup. Monitoring routes answer without one. */
+    /** Delays the response until the cluster's record has a backup. Monitoring routes answer without one. */
     private void addConfirmedRoute(String method, String path, AdminHandler handler) {
         context.addAdminRoute(method, path, query -> {
             Object response = handler.handleRequest(query);
-            awaitResult(callLeader(Leader::awaitBackups));
+            awaitResult(callLeader(Leader::awaitClusterBackup));
+            return response;
+        });
+    }
+
+    /** For a response that reveals a commit of its job. The routes that delete or replace a job work without its storage nodes. */
+    private void addJobRoute(String method, String path, AdminHandler handler) {
+        context.addAdminRoute(method, path, query -> {
+            Object response = handler.handleRequest(query);
+            awaitResult(callLeader(leader -> leader.awaitBackups(query.get("job"))));
             return response;
         });
     }

@@ -3,17 +3,27 @@ package io.keylane.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.leader.backup.BackupHolders;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.ClusterState;
+import io.keylane.coordinator.state.Command;
+import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.Placement.ShardMove;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
+import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
+import io.keylane.protocol.testing.SimulatedNode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backups of a job's commits, when their holders are behind, unreachable or full. */
 final class JobBackupTest {
@@ -44,25 +54,65 @@ final class JobBackupTest {
         assertThat(backupCount).hasValueBetween(1, 4);
     }
 
-    @Test
-    void syncsCommitsOnOtherNodeIfNoHolderAnswers() {
+    @ParameterizedTest(name = "silentHolderCount={0}")
+    @ValueSource(ints = {1, 2, 3})
+    void announcesCommitsOnlyWithQuorumOfHolders(int silentHolderCount) {
         cluster.startWorkers();
         cluster.runUntilState(JobState.RUNNING, 1);
-        List<String> holderNames = listHolders();
-        Set<String> receiverNames = new HashSet<>();
-        cluster.simulation.getNetwork().addInterceptor((sender, receiver, message) -> {
-            if (message instanceof BackupMessage.Backup backup
-                    && backup.position().jobId() == 1) {
-                receiverNames.add(receiver);
-            }
-            return message instanceof BackupMessage && holderNames.contains(receiver) ? null : message;
-        });
+        Interceptor lostBackups = dropBackupsTo(listHolders().subList(0, silentHolderCount));
+        cluster.runForMillis(100);
         long epoch = cluster.getStatus().lastCheckpoint().epoch();
 
         cluster.runForMillis(5000);
 
-        assertThat(receiverNames).hasSize(4);
+        if (silentHolderCount > 1) {
+            assertThat(cluster.getStatus().lastCheckpoint().epoch()).isEqualTo(epoch);
+            assertThat(cluster.storageNodes)
+                    .allMatch(node -> node.directives.get(1).completed().epoch() <= epoch);
+            cluster.simulation.getNetwork().removeInterceptor(lostBackups);
+            cluster.runForMillis(5000);
+        }
         assertThat(cluster.getStatus().lastCheckpoint().epoch()).isGreaterThan(epoch + 2);
+    }
+
+    @Test
+    void sendsDirectivesIfFullDisksPreventQuorum() {
+        cluster.startWorkers();
+        cluster.runUntilState(JobState.RUNNING, 1);
+        assertThat(listHolders()).contains("storage-0", "storage-1");
+        cluster.storageNodes.subList(0, 2).forEach(node -> node.diskFailure = "No space left on device");
+        dropBackupsTo(List.of("storage-0", "storage-1"));
+        cluster.log.changeLeader();
+        cluster.runForMillis(1000);
+        cluster.storageNodes.forEach(node -> node.directives.clear());
+
+        cluster.runForMillis(1000);
+
+        assertThat(cluster.storageNodes).allMatch(node -> node.directives.containsKey(1));
+        assertThat(cluster.getLeader().awaitBackups("job")).isNotDone();
+    }
+
+    @Test
+    void requiresQuorumOfBothReplicaSetsDuringJointMove() {
+        List<NodeEndpoint> nodes =
+                Stream.of("a", "b", "c", "d").map(SimulatedNode::createEndpoint).toList();
+        var placement = new Placement(2, nodes, new int[] {0, 1, 2}, List.of(new ShardMove(0, 2, 3, true)));
+        var state = new ClusterState();
+        var holders = new BackupHolders(state, placement);
+
+        assertThat(holders.hasQuorum(Set.of("a", "b")::contains)).isTrue();
+        assertThat(holders.hasQuorum(Set.of("a", "c", "d")::contains)).isTrue();
+        assertThat(holders.hasQuorum(Set.of("a", "c")::contains)).isFalse();
+        assertThat(holders.hasQuorum(Set.of("a", "d")::contains)).isFalse();
+        state.applyCommand(new Command("", 0, new Change.DecommissionNode("d", true, false)));
+        assertThat(holders.hasQuorum(Set.of("a", "c")::contains)).isTrue();
+    }
+
+    private Interceptor dropBackupsTo(List<String> nodeNames) {
+        Interceptor interceptor = (sender, receiver, message) ->
+                message instanceof BackupMessage && nodeNames.contains(receiver) ? null : message;
+        cluster.simulation.getNetwork().addInterceptor(interceptor);
+        return interceptor;
     }
 
     @Test

@@ -180,17 +180,19 @@ final class ShardMoveTest {
         var request = cluster.getLeader().decommissionNode("storage-0", true);
         cluster.runUntil(request::isDone, 500);
         request.join();
-        cluster.simulation.findRunningNode("storage-1").setPaused(true);
-        cluster.simulation.findRunningNode("storage-2").setPaused(true);
+        // Shard 0 keeps its quorum, which each commit needs for its backup.
+        cluster.simulation.findRunningNode("storage-3").setPaused(true);
+        cluster.simulation.findRunningNode("storage-4").setPaused(true);
         cluster.runForMillis(35_000);
         finishRepairs();
         cluster.runForMillis(10_000);
 
-        assertMovedOffUnlessBothAreLost(1, 2);
+        assertMovedOffUnlessBothAreLost(3, 4);
+        assertThat(getMoves()).isNotEmpty();
 
-        cluster.simulation.findRunningNode("storage-1").setPaused(false);
+        cluster.simulation.findRunningNode("storage-3").setPaused(false);
         cluster.runForMillis(10_000);
-        assertMovedOff(2);
+        assertMovedOff(4);
     }
 
     @Test

@@ -91,7 +91,8 @@ final class CoordinatorBackups {
     void handleMessage(String senderName, BackupMessage message) {
         if (message instanceof Backup replacement) {
             Backup backup = backups.get(replacement.position().jobId());
-            if (backup == null || replacement.position().includes(backup.position())) {
+            // A backup that has diverged from the log has only commits that were never announced.
+            if (backup == null || !backup.position().isAfter(replacement.position())) {
                 saveChange(senderName, replacement, replacement);
             }
         } else if (message instanceof BackupEntry entry) {

@@ -106,6 +106,19 @@ class CoordinatorBackupsTest {
         assertThat(new CoordinatorBackups(context).listPositions()).containsExactly(position);
     }
 
+    @Test
+    void replacesDivergedBackupButNoNewerOne() throws IOException {
+        var backups = new CoordinatorBackups(context);
+        var unannouncedPosition = new BackupPosition(1, 3, 2, new CheckpointId(1, 2), 1);
+        backups.handleMessage("leader", new Backup(1, unannouncedPosition, List.of(new byte[10])));
+
+        sendCommit(backups, 2, false);
+        assertThat(backups.listPositions()).containsExactly(unannouncedPosition);
+
+        BackupPosition position = sendCommit(backups, 3, false);
+        assertThat(backups.listPositions()).containsExactly(position);
+    }
+
     private BackupPosition sendCommit(CoordinatorBackups backups, int epoch, boolean isEntry) {
         BackupPosition position = queueCommit(backups, epoch, isEntry);
         simulation.runFor(Duration.ofMillis(5));

@@ -166,25 +166,25 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
-    @ParameterizedTest(name = "isHolderAnswering={0}")
+    @ParameterizedTest(name = "isQuorumAnswering={0}")
     @ValueSource(booleans = {true, false})
-    void delaysAdminResponsesOfNewLeaderUntilAck(boolean isHolderAnswering) {
+    void delaysAdminResponsesOfNewLeaderUntilAck(boolean isQuorumAnswering) {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         cluster.simulation
                 .getNetwork()
-                .addInterceptor((sender, receiver, message) ->
-                        message instanceof BackupAck && !(isHolderAnswering && sender.equals("storage-2"))
-                                ? null
-                                : message);
+                .addInterceptor((sender, receiver, message) -> message instanceof BackupAck
+                                && !(sender.equals("storage-2") || (isQuorumAnswering && sender.equals("storage-1")))
+                        ? null
+                        : message);
         cluster.changeLeader();
         cluster.simulation.runFor(Duration.ofSeconds(1));
 
-        var confirmation = cluster.getLeader().awaitBackups();
+        var confirmation = cluster.getLeader().awaitBackups(null);
 
-        assertThat(confirmation.isDone()).isEqualTo(isHolderAnswering);
+        assertThat(confirmation.isDone()).isEqualTo(isQuorumAnswering);
         cluster.simulation.runFor(Duration.ofSeconds(30));
-        assertThat(confirmation.isDone()).isEqualTo(isHolderAnswering);
+        assertThat(confirmation.isDone()).isEqualTo(isQuorumAnswering);
     }
 
     @Test
@@ -267,7 +267,7 @@ final class CoordinatorLossScenarioTest {
         cluster.changeLeader();
         cluster.simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(cluster.getLeader().awaitBackups()).isNotDone();
+        assertThat(cluster.getLeader().awaitBackups(null)).isNotDone();
         long reportedEpoch =
                 cluster.getLeader().getStatus(null).lastCheckpoint().epoch();
         assertThat(reportedEpoch).isEqualTo(confirmedEpoch);
@@ -289,13 +289,13 @@ final class CoordinatorLossScenarioTest {
     }
 
     @Test
-    void confirmsCommitsWithoutDelayOnceOneHolderHasSyncedThem() {
+    void confirmsCommitsWithoutDelayOnceTwoHoldersHaveSyncedThem() {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         cluster.simulation
                 .getNetwork()
                 .addInterceptor((sender, receiver, message) ->
-                        message instanceof BackupMessage && !sender.equals("storage-2") && !receiver.equals("storage-2")
+                        message instanceof BackupMessage && (sender.equals("storage-2") || receiver.equals("storage-2"))
                                 ? null
                                 : message);
 

@@ -3,8 +3,11 @@ package io.keylane.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.coordinator.state.Change;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
@@ -18,7 +21,6 @@ import io.keylane.storage.testing.SimulatedDisk;
 import io.keylane.testsupport.KnownIssue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,51 +54,136 @@ final class LateBackupScenarioTest {
         assertJobContinues(Duration.ofSeconds(5));
     }
 
-    @ParameterizedTest(name = "isReplicaOfFirstShard={0} losesWholeLog={1}")
-    @CsvSource({"false,true", "false,false", "true,true", "true,false"})
-    void restoresCommitThatOnlyLateNodeHasSynced(boolean isReplicaOfFirstShard, boolean losesWholeLog) {
-        loseCommitOfLateNode(findNode(isReplicaOfFirstShard), losesWholeLog, () -> {});
+    @ParameterizedTest(name = "isReplicaOfFirstShard={0} losesWholeLog={1} changesLeader={2} delaySeconds={3}")
+    @CsvSource({
+        "false,true,false,20", "false,false,false,20", "true,true,false,20", "true,false,false,20",
+        "true,false,true,20", "false,false,true,20", "true,true,false,60", "true,false,false,60"
+    })
+    void losesNoCommitIfOnlyLateNodeWasReachable(
+            boolean isReplicaOfFirstShard, boolean losesWholeLog, boolean changesLeader, int delaySeconds) {
+        String lateName = findNode(isReplicaOfFirstShard);
+        loseCommit(List.of(lateName), losesWholeLog);
+
+        startCoordinatorsBefore(List.of(lateName), changesLeader, delaySeconds);
 
         assertJobContinues(Duration.ofSeconds(5));
     }
 
-    @KnownIssue(
-            "state-2: only the winner of the first election after a majority's restart knows that its log may lack commits.")
-    @Test
-    void failsToRestoreCommitOfLateNodeIfLeaderChangesMeanwhile() {
-        loseCommitOfLateNode(findNode(true), false, cluster::changeLeader);
+    @ParameterizedTest(name = "lateNodeCount={0} losesWholeLog={1}")
+    @CsvSource({"1,false", "1,true", "2,false", "2,true"})
+    void restoresPublishedCommitHoweverLateItsHoldersStart(int lateNodeCount, boolean losesWholeLog) {
+        List<String> holderNames = listHolders().subList(0, 2);
+        loseCommit(holderNames, losesWholeLog);
+        assertThat(cluster.getOutputs()).hasSize(recordCount);
 
-        assertThatThrownBy(() -> assertJobContinues(Duration.ofSeconds(5))).isInstanceOf(AssertionError.class);
+        startCoordinatorsBefore(holderNames.subList(0, lateNodeCount), true, 60);
+
+        assertJobContinues(Duration.ofSeconds(5));
     }
 
-    /** {@code action} runs while the coordinators lack the node. */
-    private void loseCommitOfLateNode(String lateName, boolean losesWholeLog, Runnable action) {
+    @Test
+    void waitsForNewerBackupThatHolderHasReportedButNotSent() {
+        List<String> holderNames = listHolders().subList(0, 2);
+        loseCommit(holderNames, false);
+        Interceptor lateNode = isolateNode(holderNames.get(0));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        Interceptor lostBackups = (sender, receiver, message) ->
+                sender.equals(holderNames.get(1)) && message instanceof BackupMessage ? null : message;
+        network.addInterceptor(lostBackups);
+        cluster.startCoordinators();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        Interceptor failedNode = isolateNode(holderNames.get(1));
+        int attempt = cluster.getJobRecord().attempt().number();
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(attempt);
+
+        List.of(lateNode, lostBackups, failedNode).forEach(network::removeInterceptor);
+
+        assertJobContinues(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void confirmsNoChangeOfClusterRecordThatOnlyOneNodeHas() {
+        isolateOtherNodes(List.of(findNode(true)));
+
+        cluster.runUntil(cluster.getLeader().decommissionNode(findNode(false), true)::isDone);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getLeader().awaitBackups(null)).isNotDone();
+    }
+
+    @KnownIssue("state-2: the nodes that sync the cluster's record are no fixed set, so a leader can miss both.")
+    @Test
+    void failsToKeepChangeOfClusterRecordThatOnlyTwoLateNodesHave() {
+        List<String> lateNames = List.of(findNode(true), findNode(false));
+        int survivingEntryCount = cluster.getCoordinatorEntryCount();
+        Interceptor otherNodes = isolateOtherNodes(lateNames);
+        registerSavepoint("first");
+        cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount);
+        List<Interceptor> lateNodes = lateNames.stream().map(this::isolateNode).toList();
+        network.removeInterceptor(otherNodes);
+        cluster.startCoordinators();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        registerSavepoint("second");
+
+        lateNodes.forEach(network::removeInterceptor);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() ->
+                        assertThat(cluster.getLeader().listSavepoints("custom")).hasSize(2))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private void registerSavepoint(String path) {
+        var job = cluster.getJobRecord();
+        var location = new SavepointLocation("custom", "host", path, job.instanceId(), job.getCompleted(), "", "");
+        while (!cluster.getLeader().tryRegisterSavepoint(new Change.RegisterSavepoint(location, true))) {
+            cluster.simulation.runFor(Duration.ofMillis(100));
+        }
+        cluster.runUntil(cluster.getLeader().awaitClusterBackup()::isDone);
+    }
+
+    /** Commits a record while the leader reaches only {@code reachedNames}. Then the coordinators end, and lose that commit. */
+    private void loseCommit(List<String> reachedNames, boolean losesWholeLog) {
         Interceptor delayedReports = (sender, receiver, message) -> message instanceof WorkerReport ? null : message;
         network.addInterceptor(delayedReports);
         appendRecord();
         cluster.simulation.runFor(Duration.ofMillis(500));
         int survivingEntryCount = losesWholeLog ? 0 : cluster.getCoordinatorEntryCount();
-        Interceptor otherNodes = (sender, receiver, message) ->
-                receiver.startsWith("storage") && !receiver.equals(lateName) ? null : message;
-        network.addInterceptor(otherNodes);
+        Interceptor otherNodes = isolateOtherNodes(reachedNames);
         network.removeInterceptor(delayedReports);
-        cluster.runUntil(() -> cluster.getOutputs().size() == recordCount);
+        long deadlineNanos =
+                cluster.simulation.getNanos() + Duration.ofSeconds(10).toNanos();
+        cluster.runUntil(
+                () -> cluster.getOutputs().size() == recordCount || cluster.simulation.getNanos() >= deadlineNanos);
 
         cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount);
         cluster.startWorker("worker-0", WORKER);
-        Interceptor lateNode = isolateNode(lateName);
-        cluster.simulation.runFor(Duration.ofSeconds(1));
         network.removeInterceptor(otherNodes);
+    }
+
+    private void startCoordinatorsBefore(List<String> lateNames, boolean changesLeader, int delaySeconds) {
+        List<Interceptor> lateNodes = lateNames.stream().map(this::isolateNode).toList();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
         cluster.startCoordinators();
         cluster.simulation.runFor(Duration.ofSeconds(5));
-        action.run();
-        cluster.simulation.runFor(Duration.ofSeconds(15));
-        network.removeInterceptor(lateNode);
+        if (changesLeader) {
+            cluster.changeLeader();
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(delaySeconds - 5));
+        lateNodes.forEach(network::removeInterceptor);
+    }
+
+    private Interceptor isolateOtherNodes(List<String> reachedNames) {
+        Interceptor interceptor = (sender, receiver, message) ->
+                receiver.startsWith("storage") && !reachedNames.contains(receiver) ? null : message;
+        network.addInterceptor(interceptor);
+        return interceptor;
     }
 
     @Test
     void continuesWithoutMissingNodeAfterTimeout() {
-        isolateNode(findNode(false));
+        isolateNode(findNode(true));
         restartCoordinators();
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
@@ -106,7 +193,7 @@ final class LateBackupScenarioTest {
 
     @Test
     void doesNotWaitForMissingNodeAfterChangeOfLeader() {
-        isolateNode(findNode(false));
+        isolateNode(findNode(true));
         cluster.changeLeader();
 
         assertJobContinues(Duration.ofSeconds(5));
@@ -135,15 +222,19 @@ final class LateBackupScenarioTest {
     }
 
     private String findNode(boolean isReplicaOfFirstShard) {
-        Placement placement = cluster.getJobRecord().placement();
-        List<Integer> replicas = Arrays.stream(placement.replicas(), 0, Placement.REPLICA_COUNT)
-                .boxed()
-                .toList();
-        return IntStream.range(0, placement.nodes().size())
-                .filter(node -> replicas.contains(node) == isReplicaOfFirstShard)
-                .mapToObj(node -> placement.nodes().get(node).name())
+        return cluster.getJobRecord().placement().nodes().stream()
+                .map(NodeEndpoint::name)
+                .filter(name -> listHolders().contains(name) == isReplicaOfFirstShard)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private List<String> listHolders() {
+        Placement placement = cluster.getJobRecord().placement();
+        return IntStream.range(0, Placement.REPLICA_COUNT)
+                .mapToObj(index ->
+                        placement.nodes().get(placement.getReplica(0, index)).name())
+                .toList();
     }
 
     private Interceptor isolateNode(String name) {

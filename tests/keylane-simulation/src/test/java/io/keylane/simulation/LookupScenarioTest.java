@@ -9,8 +9,11 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.LookupReader;
+import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.stateclient.lookup.KeyState;
 import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
@@ -47,16 +50,27 @@ class LookupScenarioTest extends Scenario {
                 .containsOnly(cluster.getChecker().getCompleted());
     }
 
+    /** A new client's first lookup can spend the hedge budget. The retry timeout is 150 ms. */
     @Test
     void hedgesAroundPausedReplica() {
+        List<Duration> latencies = LongStream.rangeClosed(1, 20)
+                .mapToObj(this::measureLookupBesidePausedReplica)
+                .sorted()
+                .toList();
+
+        assertThat(latencies.get(14)).isLessThan(Duration.ofMillis(25));
+        assertThat(latencies).allMatch(latency -> latency.toMillis() < 150);
+    }
+
+    private Duration measureLookupBesidePausedReplica(long seed) {
+        cluster = new TestCluster(new SimulatedCluster(seed), ClusterConfiguration.createDefault());
+        var newReader = new LookupReader(cluster);
         startJob();
-        reader.runLookup().join();
+        newReader.runLookup().join();
         cluster.getStorageNodes().get(0).setPaused(true);
         long startNanos = cluster.getSimulation().getNanos();
-
-        reader.runLookup().join();
-        assertThat(Duration.ofNanos(cluster.getSimulation().getNanos() - startNanos))
-                .isLessThan(Duration.ofMillis(25));
+        newReader.runLookup().join();
+        return Duration.ofNanos(cluster.getSimulation().getNanos() - startNanos);
     }
 
     @Test

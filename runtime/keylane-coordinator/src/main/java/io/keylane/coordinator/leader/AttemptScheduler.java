@@ -159,7 +159,7 @@ final class AttemptScheduler {
         String cause = restartCause == null && job.lifecycle().isActive() && !isStopRequested
                 ? findChangeCause(job, tracker)
                 : restartCause;
-        if (cause == null || !areWorkersReady(job) || !storage.hasQuorumReported(job.placement())) {
+        if (cause == null || !areWorkersReady(job) || !storage.hasQuorumReported(job)) {
             handoverAttempt = 0;
             return null;
         }

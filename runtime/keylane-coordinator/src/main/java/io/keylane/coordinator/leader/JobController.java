@@ -195,7 +195,7 @@ final class JobController {
         }
         if (session.isLeaving()
                 && (job == null || workerIndex < 0 || !job.lifecycle().isActive())) {
-            messenger.sendDismissal(session);
+            messenger.sendDismissal(session, job);
         } else if (job != null && scheduler.rescaling.beginWarmUp(session, job)) {
             messenger.sendWarmUp(session, job);
         }
@@ -337,8 +337,7 @@ final class JobController {
         CheckpointTracker checkpoints = getTracker(job);
         // A step that the log takes before the holders of the backup have reported could diverge from lost ones.
         // At most the last checkpoint lacks a backup, so the status can show the one before it.
-        boolean mayAdvance =
-                storage.hasHeardBackupHolders(job.placement()) && !context.barrier.isAwaitingAck(job.jobId());
+        boolean mayAdvance = storage.hasHeardBackupHolders(job) && !context.barrier.isAwaitingAck(job.jobId());
         return Stream.<Supplier<@Nullable Change>>of(
                         () -> planLogLoss(job, checkpoints),
                         () -> planKeyGroupFailure(job, checkpoints),

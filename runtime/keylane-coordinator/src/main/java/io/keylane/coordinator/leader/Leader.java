@@ -11,7 +11,6 @@ import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.leader.backup.ClusterBackups;
-import io.keylane.coordinator.leader.backup.JobBackups;
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.edit.EditScheduler;
@@ -94,7 +93,8 @@ public final class Leader implements MessageHandler {
         this.controllers = new JobControllers(context, storage);
         this.lookupSubscribers = new LookupSubscribers(context, controllers, storage.recovery::isPending);
         storage.recovery.clusterBackups.requireBackup();
-        listBackedUpJobs().forEach(job -> context.barrier.requireBackup(JobBackups.getPosition(job)));
+        listBackedUpJobs()
+                .forEach(job -> controllers.getController(job.name()).backups.requireBackup(job));
         this.tickAction =
                 environment.getMainLoop().schedule(settings.timeouts().tick().toNanos(), this::handleTick);
     }
@@ -115,11 +115,12 @@ public final class Leader implements MessageHandler {
                     .forEach(
                             job -> controllers.getController(job.name()).backups.handleBackup(senderName, backup, job));
         } else if (message instanceof BackupMessage.BackupAck ack) {
-            context.barrier.handleAck(ack.position());
+            context.barrier.handleAck(senderName, ack.position());
+            releaseSyncedMessages();
             context.state.getJobs().stream()
                     .filter(job -> job.jobId() == ack.position().jobId())
                     .forEach(
-                            job -> controllers.getController(job.name()).backups.handleAck(ack.position()));
+                            job -> controllers.getController(job.name()).backups.handleAck(senderName, ack.position()));
         } else if (message instanceof DirectiveRejection rejection) {
             storage.recovery.handleRejection(rejection.term());
         } else if (message instanceof WorkerReport report) {
@@ -198,9 +199,16 @@ public final class Leader implements MessageHandler {
         context.barrier.failRequests(cause);
     }
 
-    /** Completes when the results of the admin methods so far have a backup, and may be passed on. */
-    public CompletableFuture<Boolean> awaitBackups() {
-        return context.barrier.awaitBackups();
+    /** Completes when the results of the admin methods so far have a backup, apart from the commits of jobs. */
+    public CompletableFuture<Boolean> awaitClusterBackup() {
+        return context.barrier.awaitBackups(ClusterBackups.JOB_ID);
+    }
+
+    /** Like {@link #awaitClusterBackup}, but also covers the commits of {@code jobName}. */
+    public CompletableFuture<Boolean> awaitBackups(@Nullable String jobName) {
+        JobController controller = controllers.findController(jobName);
+        JobRecord job = controller == null ? null : controller.findJob();
+        return job == null ? awaitClusterBackup() : context.barrier.awaitBackups(job.jobId());
     }
 
     public List<String> listJobNames() {
@@ -389,7 +397,11 @@ public final class Leader implements MessageHandler {
         EditDirective end = EditScheduler.findEnd(context.state, request);
         end = end == null ? findWorkerConflict(request) : end;
         if (end != null) {
-            context.sendMessage(senderName, end);
+            // A refusal must also reach the command that replaces a job whose storage nodes are lost.
+            context.sendJobMessage(
+                    end.status() == EditStatus.FINISHED ? context.state.findJob(request.jobName()) : null,
+                    senderName,
+                    end);
             return;
         }
         JobController controller = controllers.getController(EditScheduler.getEditedJobName(request));
@@ -422,6 +434,7 @@ public final class Leader implements MessageHandler {
         context.clock.getNanos();
         context.barrier.expireWaits(
                 jobId -> jobId == ClusterBackups.JOB_ID || listBackedUpJobs().anyMatch(job -> job.jobId() == jobId));
+        releaseSyncedMessages();
         storage.recovery.update();
         controllers.removeUnusedControllers();
         controllers.forEachController(JobController::update);
@@ -431,6 +444,15 @@ public final class Leader implements MessageHandler {
         tickAction = context.environment
                 .getMainLoop()
                 .schedule(context.timeouts.tick().toNanos(), this::handleTick);
+    }
+
+    /** The directives to the storage nodes have omitted a job while it lacked its backup. */
+    private void releaseSyncedMessages() {
+        context.barrier.releaseSynced(jobId -> {
+            if (jobId != ClusterBackups.JOB_ID) {
+                storage.broadcastDirectives(true);
+            }
+        });
     }
 
     private Stream<JobRecord> listBackedUpJobs() {
@@ -485,7 +507,7 @@ public final class Leader implements MessageHandler {
                 // The workers register again, and are admitted against the new state.
                 dropController(ImportNames.toJobName(jobName));
                 JobController imported = controllers.getController(ImportNames.toJobName(jobName));
-                context.barrier.requireBackup(JobBackups.getPosition(getJob(imported)));
+                imported.backups.requireBackup(getJob(imported));
                 imported.backups.broadcastBackup(getJob(imported));
             };
         }
@@ -501,6 +523,9 @@ public final class Leader implements MessageHandler {
                 storage.recovery.handleCommit();
                 // What the controller has learned belongs to the replaced state.
                 dropController(jobName);
+                JobController restored = controllers.getController(jobName);
+                context.barrier.cancelWaits(getJob(restored).jobId());
+                restored.backups.requireBackup(getJob(restored));
                 announceChange(restoration);
             };
         }

@@ -88,7 +88,8 @@ final class LookupSubscribers {
                 : new JobLayout(job.instanceId(), job.storedCatalog(), job.placement());
         ShardCommits commits =
                 new ShardCommits(job.getCompleted(), job.recoveryPoint().computeShardLeads());
-        context.sendMessage(
+        context.sendJobMessage(
+                job,
                 nodeName,
                 new JobNotice(
                         context.getDirectiveTerm(),

@@ -7,6 +7,7 @@ import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.StorageNodeStatus;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
+import io.keylane.coordinator.leader.backup.BackupHolders;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.checkpoint.WorkerProgress;
 import io.keylane.coordinator.leader.context.LeaderContext;
@@ -205,7 +206,10 @@ final class StatusReporter {
         String handoverCause = controller.scheduler.findHandoverCause(job);
         String delay = shards.withoutQuorumCount() > 0
                 ? shards.describeMissingQuorum()
-                : tracker.describeDelay(job.decidedEpoch() + 1);
+                : context.barrier.isAckOverdue(job.jobId())
+                        ? "the last commit lacks its backup on a quorum of %s"
+                                .formatted(new BackupHolders(context.state, job.placement()).listNames())
+                        : tracker.describeDelay(job.decidedEpoch() + 1);
         if (controller.backups.isAwaitingBackup(job)) {
             return new Condition(
                     JobState.STARTING, "Waiting for the storage nodes that may have a newer backup of the job");

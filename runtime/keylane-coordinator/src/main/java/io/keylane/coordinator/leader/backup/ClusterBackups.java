@@ -1,6 +1,8 @@
 package io.keylane.coordinator.leader.backup;
 
+import io.keylane.coordinator.leader.context.BackupBarrier;
 import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.context.PendingBackup;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.ClusterRecord;
@@ -17,6 +19,7 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its {@link BackupPosition} has the job id 0, the history id as revision, and the record's revision as epoch.
  */
 public final class ClusterBackups {
-    public static final int JOB_ID = 0;
+    public static final int JOB_ID = BackupBarrier.CLUSTER_ID;
 
     private final LeaderContext context;
     private final StorageRegistry storage;
@@ -68,7 +71,7 @@ public final class ClusterBackups {
 
     void handleReport(StorageReport report) {
         String nodeName = report.endpoint().name();
-        if (context.barrier.isDelayingMessages()) {
+        if (context.barrier.isAwaitingAck(JOB_ID)) {
             context.sendMessage(
                     nodeName, new HistoryNotice(context.state.getIdentity().historyId()));
         }
@@ -95,8 +98,20 @@ public final class ClusterBackups {
     /** The record has no backup before the log has a history. */
     public void requireBackup() {
         if (context.state.getIdentity().historyId() != 0) {
-            context.barrier.requireBackup(getPosition());
+            context.barrier.requireBackup(new PendingBackup(getPosition(), context.clock.getNanos(), this::isQuorum));
         }
+    }
+
+    /** One node suffices beside failed disks, since a deletion or a directive may be what frees their space. */
+    private boolean isQuorum(Set<String> nodeNames) {
+        if (nodeNames.size() != 1) {
+            return nodeNames.size() >= Placement.WRITE_QUORUM;
+        }
+        List<StorageReport> reports = storage.listLiveReports();
+        return reports.size() > 1
+                && reports.stream()
+                        .allMatch(report -> nodeNames.contains(report.endpoint().name())
+                                || !report.diskFailure().isEmpty());
     }
 
     void broadcastBackup() {

@@ -2,6 +2,7 @@ package io.keylane.coordinator.leader.backup;
 
 import io.keylane.coordinator.leader.context.BackupBarrier;
 import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.context.PendingBackup;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Command;
@@ -9,8 +10,6 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.JobRestoration;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.StoredHistory;
-import io.keylane.protocol.NodeEndpoint;
-import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.BackupMessage.Backup;
 import io.keylane.protocol.message.BackupMessage.BackupEntry;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends each commit of one job to the replicas of its shard 0, and restores the job from them if the log has lost commits.
  *
- * <p>The leader announces a new checkpoint, attempt, placement or stop only once a storage node has synced it. So nobody learns
- * of a commit that has fewer than three durable copies. If the replicas do not answer, any other storage node may sync it,
- * so a leader whose log may lack commits waits for all nodes of the placement.
+ * <p>The leader announces a new checkpoint, attempt, placement or stop only once a quorum of the {@link BackupHolders} has
+ * synced it. Each leader hears such a quorum before it advances the job, so it finds each announced commit, however late a
+ * node starts.
  */
 public final class JobBackups {
     private static final Logger LOG = LoggerFactory.getLogger(JobBackups.class);
@@ -50,11 +48,11 @@ public final class JobBackups {
     /** A later command may be the one that ends the wait, so a commit is then applied behind the {@link BackupBarrier}. */
     private static final Duration MAX_APPLY_DELAY = Duration.ofSeconds(3);
 
-    /** How long a leader waits for a node that has not reported, and may have a newer backup. */
+    /** How long a leader waits for the last holder. It alone has an announced commit only if another one has lost its copy too. */
     static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(30);
 
     /** {@code job} is the result of a committed {@code command} that the leader has yet to apply. */
-    private record PendingCommit(JobRecord job, byte[] command, long sendNanos) {}
+    private record PendingCommit(JobRecord job, byte[] command, PendingBackup backup) {}
 
     /** The next backup waits {@code minDelayNanos} if a commit needs it, and otherwise {@code backoffNanos}, which doubles while the node stays behind. */
     private record SentBackup(long sendNanos, long minDelayNanos, long backoffNanos) {}
@@ -76,7 +74,6 @@ public final class JobBackups {
     private Change.@Nullable RestoreJob restoration;
     private long restoredJobNanos;
     private @Nullable PendingCommit pendingCommit;
-    private boolean isPendingCommitSynced;
 
     public JobBackups(LeaderContext context, StorageRegistry storage) {
         this.storage = storage;
@@ -91,25 +88,38 @@ public final class JobBackups {
             if (isFailure || !getPosition(changed).isAfter(getPosition(job))) {
                 return true;
             }
-            pendingCommit = new PendingCommit(changed, command, context.clock.getNanos());
-            isPendingCommitSynced = false;
+            pendingCommit = new PendingCommit(changed, command, createPendingBackup(changed));
             sendCommit(changed, command);
         }
-        if (isPendingCommitSynced) {
+        if (pendingCommit.backup.isSynced()) {
             return true;
-        } else if (!context.clock.hasElapsed(pendingCommit.sendNanos, MAX_APPLY_DELAY)) {
+        } else if (!context.clock.hasElapsed(pendingCommit.backup.startNanos, MAX_APPLY_DELAY)) {
             return false;
         }
         LOG.warn(
-                "No storage node has synced the backup of job='{}' within {} s; nothing is announced until one has",
+                "No quorum of {} has synced the backup of job='{}' within {} s; its commits are not announced until one has",
+                listHolders(pendingCommit.job),
                 job.name(),
                 MAX_APPLY_DELAY.toSeconds());
-        context.barrier.requireBackup(getPosition(pendingCommit.job), pendingCommit.sendNanos);
+        context.barrier.requireBackup(pendingCommit.backup);
         return true;
     }
 
-    public void handleAck(BackupPosition position) {
-        isPendingCommitSynced |= pendingCommit != null && position.includes(getPosition(pendingCommit.job));
+    /** Delays the messages about {@code job}, which the leader has inherited, imported or restored, until it has its backup. */
+    public void requireBackup(JobRecord job) {
+        context.barrier.requireBackup(createPendingBackup(job));
+    }
+
+    private PendingBackup createPendingBackup(JobRecord job) {
+        var holders = new BackupHolders(context.state, job.placement());
+        return new PendingBackup(
+                getPosition(job), context.clock.getNanos(), names -> holders.hasQuorum(names::contains));
+    }
+
+    public void handleAck(String nodeName, BackupPosition position) {
+        if (pendingCommit != null) {
+            pendingCommit.backup.handleAck(nodeName, position);
+        }
     }
 
     /** {@code job} is the result of {@code command}. */
@@ -143,8 +153,8 @@ public final class JobBackups {
                 context.sendMessage(nodeName, new BackupRequest(job.jobId()));
             }
         } else if (report.diskFailure().isEmpty() && !(job.lifecycle() instanceof Lifecycle.LogLost)) {
-            boolean isBehind = listHolders(job).contains(nodeName) && recordReport(nodeName, position, job);
-            if (isBehind || (isAckOverdue(job) && maySyncBackup(context, job, nodeName))) {
+            if (listHolders(job).contains(nodeName)
+                    && (recordReport(nodeName, position, job) || isAckOverdue(job, nodeName))) {
                 sendBackupIfDue(nodeName, appliedJob);
             } else {
                 sentBackups.computeIfPresent(
@@ -159,7 +169,7 @@ public final class JobBackups {
         long nowNanos = context.clock.getNanos();
         if (previous != null
                 && nowNanos - previous.sendNanos
-                        < (isAckOverdue(appliedJob) ? previous.minDelayNanos : previous.backoffNanos)) {
+                        < (isAckOverdue(appliedJob, nodeName) ? previous.minDelayNanos : previous.backoffNanos)) {
             return;
         }
         Backup backup = createBackup(appliedJob);
@@ -175,11 +185,11 @@ public final class JobBackups {
         return position == null || expectedRevision == null || position.revision() < expectedRevision;
     }
 
-    private boolean isAckOverdue(JobRecord job) {
-        return context.barrier.isAckOverdue(job.jobId())
+    private boolean isAckOverdue(JobRecord job, String nodeName) {
+        return (context.barrier.isAckOverdue(job.jobId()) && context.barrier.isAwaitingAck(job.jobId(), nodeName))
                 || (pendingCommit != null
-                        && !isPendingCommitSynced
-                        && context.clock.hasElapsed(pendingCommit.sendNanos, BackupBarrier.ACK_TIMEOUT));
+                        && !pendingCommit.backup.isSyncedOn(nodeName)
+                        && context.clock.hasElapsed(pendingCommit.backup.startNanos, BackupBarrier.ACK_TIMEOUT));
     }
 
     public void handleBackup(String nodeName, Backup backup, JobRecord job) {
@@ -213,15 +223,13 @@ public final class JobBackups {
     /** Returns whether a node may yet report a backup that is ahead of {@code job}, in a wait that began at {@code startNanos}. */
     static boolean isAwaitingHolder(LeaderContext context, StorageRegistry storage, JobRecord job, long startNanos) {
         return !context.clock.hasElapsed(startNanos, HOLDER_TIMEOUT)
-                && job.placement().nodes().stream()
-                        .map(NodeEndpoint::name)
-                        .anyMatch(name -> storage.findReport(name) == null && maySyncBackup(context, job, name));
+                && new BackupHolders(context.state, job.placement())
+                        .listNames().stream().anyMatch(name -> storage.findReport(name) == null);
     }
 
-    /** A decommissioned node stays in the placement, and must not delay a restoration once it has no replica. */
-    private static boolean maySyncBackup(LeaderContext context, JobRecord job, String nodeName) {
-        return !context.state.getStorageMembership().isDecommissioned(nodeName)
-                || job.placement().hasReplicaOn(nodeName);
+    public static boolean hasNewerBackup(StorageReport report, JobRecord job) {
+        BackupPosition position = findPosition(report, job.jobId());
+        return position != null && position.isAfter(getPosition(job));
     }
 
     static @Nullable BackupPosition findPosition(StorageReport report, int jobId) {
@@ -279,11 +287,7 @@ public final class JobBackups {
                 job.storedLifecycle().stopRenewalCount());
     }
 
-    private static List<String> listHolders(JobRecord job) {
-        Placement placement = job.placement();
-        return IntStream.range(0, Placement.REPLICA_COUNT)
-                .mapToObj(index ->
-                        placement.nodes().get(placement.getReplica(0, index)).name())
-                .toList();
+    private List<String> listHolders(JobRecord job) {
+        return new BackupHolders(context.state, job.placement()).listNames();
     }
 }

@@ -4,11 +4,13 @@ import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.planning.TaskAssigner;
 import io.keylane.coordinator.state.ClusterState;
+import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one leadership share. */
 public final class LeaderContext {
@@ -51,8 +53,13 @@ public final class LeaderContext {
     }
 
     public void sendMessage(String nodeName, Message message) {
+        sendJobMessage(null, nodeName, message);
+    }
+
+    /** Sends a message that may reveal a commit of {@code job}, once that commit has its backup. */
+    public void sendJobMessage(@Nullable JobRecord job, String nodeName, Message message) {
         sentMessageCount.incrementAndGet();
-        barrier.sendMessage(nodeName, message);
+        barrier.sendMessage(job == null ? BackupBarrier.CLUSTER_ID : job.jobId(), nodeName, message);
     }
 
     /** Returns the key group count of a new job that starts at {@code positions}. */

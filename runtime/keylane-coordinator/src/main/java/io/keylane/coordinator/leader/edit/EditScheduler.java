@@ -123,7 +123,7 @@ public final class EditScheduler {
                 || (request.finalWatermarks() != null && request.importPlan() == null)) {
             finishedEditorId = request.editorId();
             editor = isCurrent ? null : current;
-            context.sendMessage(senderName, createDirective(request, EditStatus.FINISHED, ""));
+            context.sendJobMessage(job, senderName, createDirective(request, EditStatus.FINISHED, ""));
         } else if (current != null && !isCurrent && !isOwner) {
             context.sendMessage(senderName, createDirective(request, EditStatus.WAITING, EditReasons.OTHER_EDITOR));
         } else if (isOwner || request.attempt() == 0) {
@@ -190,7 +190,7 @@ public final class EditScheduler {
                     && job.recoveryPoint()
                             .listPendingOutputEpochs(tracker.getPublishedEpoch(job))
                             .isEmpty()
-                    && storage.hasQuorumReported(job.placement());
+                    && storage.hasQuorumReported(job);
             return canStart
                     ? new StartEdit(
                             request.editorId(),
@@ -248,7 +248,7 @@ public final class EditScheduler {
                     job.recoveryPoint().getEventTime().expiryLimit());
             directive = new EditDirective(receiver.request.editorId(), EditStatus.GRANTED, "", grant);
         } else {
-            String reason = job == null || !storage.hasQuorumReported(job.placement())
+            String reason = job == null || !storage.hasQuorumReported(job)
                     ? "the storage nodes"
                     : !job.isEditable()
                             ? "a worker of job='%s' to complete an aligned checkpoint".formatted(jobName)
@@ -256,7 +256,7 @@ public final class EditScheduler {
                                     .formatted(jobName, EditReasons.UNPUBLISHED_OUTPUT, job.getCompleted());
             directive = createDirective(receiver.request, EditStatus.WAITING, reason);
         }
-        context.sendMessage(receiver.nodeName, directive);
+        context.sendJobMessage(directive.grant() == null ? null : job, receiver.nodeName, directive);
     }
 
     public static EditDirective createDirective(EditRequest request, EditStatus status, String reason) {

@@ -1,5 +1,7 @@
 package io.keylane.coordinator.leader.membership;
 
+import io.keylane.coordinator.leader.backup.BackupHolders;
+import io.keylane.coordinator.leader.backup.JobBackups;
 import io.keylane.coordinator.leader.backup.LogLossRecovery;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.planning.PlacementPlanner;
@@ -33,7 +35,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The storage nodes that the leader knows from reports or placements, and the directives to them. */
@@ -295,26 +296,30 @@ public final class StorageRegistry {
     }
 
     /**
-     * Returns whether a quorum of one shard has reported to this leader. Every completed checkpoint has reached one of
-     * these nodes, so {@link #findNodeAhead} is then meaningful.
+     * Returns whether a quorum of the backup's holders has reported no backup that is ahead of {@code job}. The log then has
+     * each announced commit, and {@link #findNodeAhead} is meaningful.
      */
-    public boolean hasQuorumReported(Placement placement) {
-        return listHolderReports(placement)
-                        .filter(report -> report.diskFailure().isEmpty())
-                        .count()
-                >= Placement.WRITE_QUORUM;
+    public boolean hasQuorumReported(JobRecord job) {
+        return getHolders(job).hasQuorum(name -> hasReportedNoNewerBackup(name, job) && !hasFailedDisk(name));
     }
 
     /** Like {@link #hasQuorumReported}, but it stays true if their disks fail. */
-    public boolean hasHeardBackupHolders(Placement placement) {
-        return listHolderReports(placement).count() >= Placement.WRITE_QUORUM;
+    public boolean hasHeardBackupHolders(JobRecord job) {
+        return getHolders(job).hasQuorum(name -> hasReportedNoNewerBackup(name, job));
     }
 
-    private Stream<StorageReport> listHolderReports(Placement placement) {
-        return IntStream.range(0, Placement.REPLICA_COUNT)
-                .mapToObj(index -> findReport(
-                        placement.nodes().get(placement.getReplica(0, index)).name()))
-                .filter(Objects::nonNull);
+    private BackupHolders getHolders(JobRecord job) {
+        return new BackupHolders(context.state, job.placement());
+    }
+
+    private boolean hasReportedNoNewerBackup(String nodeName, JobRecord job) {
+        StorageReport report = findReport(nodeName);
+        return report != null && !JobBackups.hasNewerBackup(report, job);
+    }
+
+    private boolean hasFailedDisk(String nodeName) {
+        StorageReport report = findReport(nodeName);
+        return report != null && !report.diskFailure().isEmpty();
     }
 
     /** Describes a node that has seen a commit that {@code job} lacks, or returns null. */
@@ -406,10 +411,13 @@ public final class StorageRegistry {
                 job.recoveryPoint().computeShardLeads());
     }
 
+    /** Omits a job whose last commit lacks its backup, unless full disks prevent that: they need directives to trim their logs. */
     private List<JobRecord> getJobsOfNode(StorageReport report) {
         String nodeName = report.endpoint().name();
         return context.state.getJobs().stream()
                 .filter(job -> !(job.lifecycle() instanceof Lifecycle.LogLost))
+                .filter(job -> !context.barrier.isAwaitingAck(job.jobId())
+                        || !getHolders(job).hasQuorum(name -> !hasFailedDisk(name)))
                 .filter(job -> job.placement().nodes().stream()
                         .anyMatch(endpoint -> endpoint.name().equals(nodeName)))
                 .toList();

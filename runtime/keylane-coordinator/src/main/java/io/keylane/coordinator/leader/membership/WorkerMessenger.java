@@ -51,7 +51,8 @@ public final class WorkerMessenger {
             AttemptRole commandRole = job.recoveryPoint().permitsDeferral(job.attempt())
                     ? AttemptRole.DEFERRING_COMMAND
                     : AttemptRole.COMMAND;
-            context.sendMessage(
+            context.sendJobMessage(
+                    job,
                     session.getName(),
                     job.toAssignment()
                             .withLeaderState(
@@ -62,18 +63,19 @@ public final class WorkerMessenger {
 
     public void sendWarmUp(WorkerSession session, JobRecord job) {
         if (session.registration != null) {
-            context.sendMessage(
+            context.sendJobMessage(
+                    job,
                     session.getName(),
                     new WarmUpAssignment(job.toWarmUpAssignment(AttemptPlanner.planWarmUp(job, session.registration))));
         }
     }
 
-    public void sendDismissal(WorkerSession session) {
-        context.sendMessage(session.getName(), new Dismissal(session.incarnation));
+    public void sendDismissal(WorkerSession session, @Nullable JobRecord job) {
+        context.sendJobMessage(job, session.getName(), new Dismissal(session.incarnation));
     }
 
     public void sendPlacement(String workerName, JobRecord job) {
-        context.sendMessage(workerName, new PlacementUpdate(job.jobId(), job.placement()));
+        context.sendJobMessage(job, workerName, new PlacementUpdate(job.jobId(), job.placement()));
     }
 
     public void broadcastDirectives(JobRecord job, Progress progress) {
@@ -86,7 +88,8 @@ public final class WorkerMessenger {
             return;
         }
         session.lastDirectiveNanos = context.clock.getNanos();
-        context.sendMessage(
+        context.sendJobMessage(
+                job,
                 session.getName(),
                 new WorkerDirective(
                         context.getDirectiveTerm(),
