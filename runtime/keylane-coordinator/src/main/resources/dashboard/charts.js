@@ -1,4 +1,4 @@
-import { createElement, createSvgElement, formatNumber, formatTime } from "./elements.js";
+import { createElement, createSvgElement, formatNumber, formatTime, toKnownValue } from "./elements.js";
 
 const WIDTH = 280;
 const HEIGHT = 110;
@@ -13,15 +13,18 @@ const CHARTS = {
   "Checkpoint phases, longest per second, ms": Object.fromEntries(
     PHASES.map((phase) => [phase.toLowerCase(), (sample) => sample.phase_millis[phase] ?? null]),
   ),
-  "Input, records/s": { read: (sample) => sample.measurements.records_per_second },
-  "State read latency, mean, ms": { "slowest worker": (sample) => sample.measurements.read_latency_millis },
+  "Input, records/s": { read: (sample) => toKnownValue(sample.measurements.records_per_second) },
+  "State read latency, mean, ms": {
+    // A second without reads has no mean.
+    "slowest worker": (sample) => toKnownValue(sample.measurements.read_latency_millis) || null,
+  },
   "Source lag, records": {
-    unread: (sample) => (sample.measurements.source_lag < 0 ? null : sample.measurements.source_lag),
+    unread: (sample) => toKnownValue(sample.measurements.source_lag),
   },
   "Records and reads in flight": {
-    records: (sample) => sample.measurements.pending_record_count,
-    blocked: (sample) => sample.measurements.blocked_record_count,
-    reads: (sample) => sample.measurements.reads_in_flight,
+    records: (sample) => toKnownValue(sample.measurements.pending_record_count),
+    blocked: (sample) => toKnownValue(sample.measurements.blocked_record_count),
+    reads: (sample) => toKnownValue(sample.measurements.reads_in_flight),
   },
   "Watermark advance, event seconds per second": {
     advance: (sample, previous) =>

@@ -19,6 +19,48 @@ export function createSvgElement(tag, attributes, ...children) {
   return fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 }
 
+/** Makes `parent` show `nodes`, and keeps the nodes that are unchanged, so that a selection in them stays. */
+function patchChildren(parent, nodes) {
+  nodes.forEach((node, index) => {
+    const current = parent.childNodes[index];
+    if (current?.isEqualNode(node)) {
+      return;
+    }
+    if (
+      !current ||
+      nodes.slice(index + 1).some((later) => current.nodeType === Node.ELEMENT_NODE && current.isEqualNode(later))
+    ) {
+      parent.insertBefore(node, current ?? null);
+    } else if (current.nodeName === node.nodeName && current.nodeType === Node.ELEMENT_NODE) {
+      patchAttributes(current, node);
+      patchChildren(current, [...node.childNodes]);
+    } else {
+      current.replaceWith(node);
+    }
+  });
+  while (parent.childNodes.length > nodes.length) {
+    parent.lastChild.remove();
+  }
+}
+
+function patchAttributes(element, model) {
+  for (const name of element.getAttributeNames().filter((name) => !model.hasAttribute(name))) {
+    element.removeAttribute(name);
+  }
+  for (const { name, value } of model.attributes) {
+    element.setAttribute(name, value);
+  }
+}
+
+export function renderChildren(id, ...nodes) {
+  patchChildren(document.getElementById(id), nodes);
+}
+
+/** The server sends -1 for a figure that it does not know. */
+export function toKnownValue(value) {
+  return value < 0 ? null : value;
+}
+
 export function formatNumber(value) {
   return value === null ? "n/a" : compactFormat.format(value);
 }
@@ -53,12 +95,11 @@ export function renderTable(id, items, columns, hasProblem) {
       ...Object.values(columns).map((readCell) => createElement("td", {}, readCell(item))),
     ),
   );
-  document
-    .getElementById(id)
-    .replaceChildren(
-      items.length === 0
-        ? createElement("tr", {}, createElement("th", {}, "None"))
-        : createElement("tr", {}, ...headings),
-      ...rows,
-    );
+  renderChildren(
+    id,
+    items.length === 0
+      ? createElement("tr", {}, createElement("th", {}, "None"))
+      : createElement("tr", {}, ...headings),
+    ...rows,
+  );
 }

@@ -1,5 +1,14 @@
 import { createCharts } from "./charts.js";
-import { createElement, createSentence, formatDuration, formatNumber, formatTime, renderTable } from "./elements.js";
+import {
+  createElement,
+  createSentence,
+  formatDuration,
+  formatNumber,
+  formatTime,
+  renderChildren,
+  renderTable,
+  toKnownValue,
+} from "./elements.js";
 import { createGraph } from "./graph.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
@@ -21,18 +30,23 @@ function describeLiveness(node, aliveText) {
   return node.is_unknown ? "unknown" : "unreachable";
 }
 
+function formatEpoch(worker, epoch) {
+  return worker.is_alive && worker.task_count > 0 ? epoch : "n/a";
+}
+
 function showDiagnosis(text) {
-  getElement("diagnosis").replaceChildren(createSentence(text));
+  renderChildren("diagnosis", createSentence(text));
   getElement("diagnosis").dataset.condition = text.split(":")[0];
 }
 
 function showSummary(items) {
-  getElement("summary").replaceChildren(...items.map((item) => createElement("span", {}, item)));
+  renderChildren("summary", ...items.map((item) => createElement("span", {}, item)));
 }
 
 function renderHeader({ jobs, status, samples }) {
   document.title = `${status.job} - Keylane`;
-  getElement("jobs").replaceChildren(
+  renderChildren(
+    "jobs",
     ...jobs.map((job) =>
       createElement(
         "a",
@@ -41,12 +55,16 @@ function renderHeader({ jobs, status, samples }) {
       ),
     ),
   );
-  const watermark = new Date(samples.at(-1)?.watermark ?? Number.NaN).toJSON() ?? "none";
+  const watermark =
+    samples.length === 0 ? "n/a" : (new Date(samples.at(-1).watermark ?? Number.NaN).toJSON() ?? "none");
+  const underReplicatedCount = status.storage_nodes.some((node) => node.is_unknown)
+    ? "n/a"
+    : status.under_replicated_shard_count;
   showSummary([
     status.job_state,
     `attempt ${status.attempt}`,
     `watermark ${watermark}`,
-    `${status.under_replicated_shard_count} of ${status.key_group_count} shards under-replicated`,
+    `${underReplicatedCount} of ${status.key_group_count} shards under-replicated`,
     `leader ${status.leader}`,
   ]);
   showDiagnosis(status.diagnosis);
@@ -55,15 +73,17 @@ function renderHeader({ jobs, status, samples }) {
 function renderFigures({ diagnosis, findings, measurements, output_age_millis }) {
   const figures = {
     "Age of the visible output": formatDuration(output_age_millis),
-    "Input, records/s": formatNumber(measurements.records_per_second),
-    "Unread records": formatNumber(measurements.source_lag < 0 ? null : measurements.source_lag),
+    "Input, records/s": formatNumber(toKnownValue(measurements.records_per_second)),
+    "Unread records": formatNumber(toKnownValue(measurements.source_lag)),
   };
-  getElement("figures").replaceChildren(
+  renderChildren(
+    "figures",
     ...Object.entries(figures).map(([title, value]) =>
       createElement("section", {}, createElement("h2", {}, title), value),
     ),
   );
-  getElement("findings").replaceChildren(
+  renderChildren(
+    "findings",
     ...findings
       .filter(({ description }) => !diagnosis.includes(description))
       .map(({ description }) => createElement("li", {}, createSentence(description))),
@@ -143,8 +163,8 @@ function renderNodeTables(status) {
       Node: (worker) => worker.name,
       Tasks: (worker) => worker.task_count,
       "Waits for": (worker) => createSentence(describeLiveness(worker, worker.wait_reason)),
-      Acknowledged: (worker) => worker.acknowledged_epoch,
-      Published: (worker) => worker.published_epoch,
+      Acknowledged: (worker) => formatEpoch(worker, worker.acknowledged_epoch),
+      Published: (worker) => formatEpoch(worker, worker.published_epoch),
     },
     (worker) => !worker.is_alive,
   );
@@ -156,8 +176,8 @@ function renderNodeTables(status) {
       Health: (node) => createSentence(describeLiveness(node, node.disk_failure || "alive")),
       Zone: (node) => node.zone,
       Shards: (node) => node.shard_count,
-      Lagging: (node) => node.lagging_shard_count,
-      "Repaired bytes": (node) => formatNumber(node.repaired_bytes),
+      Lagging: (node) => (node.is_alive ? node.lagging_shard_count : "n/a"),
+      "Repaired bytes": (node) => formatNumber(node.is_alive ? node.repaired_bytes : null),
     },
     (node) => !node.is_alive || node.lagging_shard_count > 0 || node.disk_failure !== "",
   );
@@ -178,8 +198,8 @@ async function refreshPage() {
   renderFigures(data.status);
   renderJobTables(data);
   renderNodeTables(data.status);
-  getElement("graph").replaceChildren(createGraph(data.graph));
-  getElement("charts").replaceChildren(...createCharts(data.samples));
+  renderChildren("graph", createGraph(data.graph));
+  renderChildren("charts", ...createCharts(data.samples));
   getElement("content").hidden = false;
 }
 

@@ -13,7 +13,7 @@ final class FollowerHealth {
     private static final int TIMEOUT_TICKS = 20;
 
     /** {@code cutTicksByNode} has the tick since which only the leader has reached each node. */
-    private record Follower(long reportTick, String failure, Map<String, Long> cutTicksByNode) {}
+    private record Follower(long reportTick, String failure, Map<String, Long> cutTicksByNode, long uptimeMillis) {}
 
     private final Map<String, Follower> followers = new HashMap<>();
     private long resetTick;
@@ -31,7 +31,7 @@ final class FollowerHealth {
         leaderNodes.stream()
                 .filter(node -> !reachedNodes.contains(node))
                 .forEach(node -> cutTicksByNode.put(node, previousTicks.getOrDefault(node, tick)));
-        followers.put(name, new Follower(tick, report.failure(), cutTicksByNode));
+        followers.put(name, new Follower(tick, report.failure(), cutTicksByNode, report.uptimeMillis()));
     }
 
     CoordinatorStatus describeFollower(String name, long tick) {
@@ -45,10 +45,11 @@ final class FollowerHealth {
                 follower.cutTicksByNode().entrySet().stream()
                         .filter(cut -> isAlive && follower.reportTick() - cut.getValue() > TIMEOUT_TICKS)
                         .map(Map.Entry::getKey)
-                        .toList());
+                        .toList(),
+                isAlive ? follower.uptimeMillis() : -1);
     }
 
     private Follower getFollower(String name) {
-        return followers.getOrDefault(name, new Follower(resetTick, "", Map.of()));
+        return followers.getOrDefault(name, new Follower(resetTick, "", Map.of(), -1));
     }
 }

@@ -59,6 +59,7 @@ final class LeadershipMonitor {
 
     private final FollowerHealth followerHealth = new FollowerHealth();
     private final Map<String, Follower> followers = new TreeMap<>();
+    private final long startNanos;
     private long tick;
     private int confirmedTickCount;
     private int previousNodeCount;
@@ -73,6 +74,7 @@ final class LeadershipMonitor {
         this.environment = environment;
         this.log = log;
         this.isLeader = isLeader;
+        this.startNanos = environment.getMainLoop().getNanos();
     }
 
     void scheduleTick() {
@@ -102,10 +104,19 @@ final class LeadershipMonitor {
     List<CoordinatorStatus> listCoordinators() {
         return Stream.concat(
                         Stream.of(new CoordinatorStatus(
-                                environment.getEndpoint().name(), true, false, log.describeFailure(), List.of())),
+                                environment.getEndpoint().name(),
+                                true,
+                                false,
+                                log.describeFailure(),
+                                List.of(),
+                                getUptimeMillis())),
                         log.getPeerNames().stream().map(name -> followerHealth.describeFollower(name, tick)))
                 .sorted(Comparator.comparing(CoordinatorStatus::name))
                 .toList();
+    }
+
+    private long getUptimeMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(environment.getMainLoop().getNanos() - startNanos);
     }
 
     /** Followers report to each other too. If they cannot, they cannot replace the leader. */
@@ -136,7 +147,8 @@ final class LeadershipMonitor {
             confirmedTickCount = 0;
             followerHealth.resetTimeouts(tick);
             retryDelayTicks = tick - retryTick > RETRY_RESET_TICKS ? FIRST_RETRY_TICKS : retryDelayTicks;
-            var report = new FollowerReport(reachableNodeCount, listNodesAndFollowers(), log.describeFailure());
+            var report = new FollowerReport(
+                    reachableNodeCount, listNodesAndFollowers(), log.describeFailure(), getUptimeMillis());
             log.getPeerNames().forEach(name -> environment.getTransport().sendMessage(name, report));
         }
         scheduleTick();

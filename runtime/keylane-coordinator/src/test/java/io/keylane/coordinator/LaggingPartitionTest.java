@@ -111,6 +111,7 @@ final class LaggingPartitionTest {
                             cluster.simulation.getNanos(),
                             new long[tasks.length],
                             recordCounts,
+                            false,
                             false));
         }
     }

@@ -238,7 +238,8 @@ final class RescaleTest {
                                 cluster.simulation.getNanos(),
                                 new long[] {busyNanos, busyNanos},
                                 ownedCounts,
-                                hasBetterThreadLayout));
+                                hasBetterThreadLayout,
+                                false));
     }
 
     private long countKeyGroupsOfOwner(int keyGroup) {

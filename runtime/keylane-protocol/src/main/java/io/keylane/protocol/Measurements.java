@@ -20,6 +20,9 @@ public record Measurements(
         double busyFraction) {
     public static final Measurements NONE = new Measurements(0, -1, 0, 0, 0, 0, 0, 0);
 
+    /** The figures of a job that lacks the statistics of a worker. */
+    public static final Measurements UNKNOWN = new Measurements(-1, -1, -1, -1, -1, -1, -1, -1);
+
     public Measurements withUnknownLag() {
         return new Measurements(
                 recordsPerSecond,

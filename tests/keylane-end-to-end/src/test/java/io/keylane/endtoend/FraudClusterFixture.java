@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** One broker per test class, and one cluster directory per test. */
 abstract class FraudClusterFixture {
     static Checker checker;
+    static long brokerPid;
 
     Path directory;
     LocalCluster cluster;
@@ -27,7 +28,7 @@ abstract class FraudClusterFixture {
     @BeforeAll
     static void startBroker(@TempDir Path brokerDirectory) {
         checker = new Checker(Installation.getCurrent(), brokerDirectory, Keylane.findFreePorts());
-        checker.startBroker();
+        brokerPid = checker.startBroker().pid();
     }
 
     @AfterAll

@@ -46,6 +46,11 @@ class MonitoringIT extends AccountClusterFixture {
             }).map((element) => element.textContent);
             """;
 
+    private static final String COMPUTE_INCIDENT_OVERFLOW = """
+            const card = document.getElementById("incidents").parentElement;
+            return card.scrollWidth - card.clientWidth;
+            """;
+
     private HttpClient httpClient;
 
     @Test
@@ -129,7 +134,10 @@ class MonitoringIT extends AccountClusterFixture {
 
         cluster.killNode("storage-2");
         waitForText(browser, "replicas", "unreachable");
+        waitForText(browser, "incidents", "storage node 'storage-2' is unreachable");
+        browser.executeScript("getSelection().selectAllChildren(document.querySelector('#incidents .sentence'))");
         cluster.killNode("storage-1");
+        waitForText(browser, "incidents", "storage node 'storage-1' is unreachable");
         waitForText(
                 browser, "diagnosis", "Stuck: No checkpoint completes: 16 shards have fewer than 2 available replicas");
         assertThat(runCommand("status").output()).contains(readText(browser, "diagnosis"));
@@ -141,11 +149,23 @@ class MonitoringIT extends AccountClusterFixture {
             assertThat(browser.executeScript(LIST_BROKEN_WORDS))
                     .as("width=%d", width)
                     .isEqualTo(List.of());
+            assertThat(browser.executeScript(COMPUTE_INCIDENT_OVERFLOW))
+                    .as("overflow of the incidents at width=%d", width)
+                    .isEqualTo(0L);
         }
+        assertThat(browser.executeScript("return getSelection().toString()"))
+                .as("the selection, after refreshes and a further incident")
+                .isEqualTo("storage node 'storage-2' is unreachable");
+
+        cluster.killNode("worker-0");
+        waitForText(browser, "diagnosis", "Stuck: no worker is available");
+        assertThat(readText(browser, "figures")).contains("records/sn/a", "Unread recordsn/a");
+        waitForText(browser, "charts", "read n/a");
     }
 
     private void checkCommandPage(ChromeDriver browser) throws IOException {
         cluster.startNode("storage-1");
+        cluster.startNode("worker-0");
         Process command = Keylane.prepareCommand("dashboard", "--dir", directory, "--show-keys")
                 .start();
         try {

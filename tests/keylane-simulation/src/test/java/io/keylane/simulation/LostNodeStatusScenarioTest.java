@@ -172,6 +172,107 @@ class LostNodeStatusScenarioTest extends Scenario {
                 .satisfies(loss -> assertThat(loss.epochMillis()).isCloseTo(lossMillis, within(1000L)));
     }
 
+    @Test
+    void showsNoRatesOfDeadProcessForItsSuccessor() {
+        cluster.getWorkers().forEach(Host::kill);
+        runWithInput(Duration.ofSeconds(2));
+        getWorker(0).start();
+        runWithInputUntil(() -> getStatus().workers().get(0).isAlive());
+
+        StatusResponse status = getStatus();
+        assertThat(status.workers().get(0).taskCount()).isZero();
+        assertThat(status.busiestTasks()).isEmpty();
+        assertThat(status.keys()).isEmpty();
+        assertThat(status.measurements().recordsPerSecond()).isEqualTo(-1);
+    }
+
+    @Test
+    void doesNotAddRateOfLostWorkerToThatOfSurvivors() {
+        getWorker(0).kill();
+        runWithInput(Duration.ofMillis(2900));
+
+        assertThat(getStatus().measurements().recordsPerSecond()).isBetween(135L, 165L);
+    }
+
+    @Test
+    void showsRateAsUnknownUntilNewLeaderHasStatistics() {
+        cluster.getLog().changeLeader();
+        runWithInputUntil(() -> cluster.findLeader().isPresent());
+        assertThat(getStatus().measurements().recordsPerSecond()).isEqualTo(-1);
+
+        runWithInput(Duration.ofSeconds(3));
+        assertThat(getStatus().measurements().recordsPerSecond()).isBetween(135L, 165L);
+    }
+
+    @Test
+    void diagnosesJobWithoutWorkersAsStuck() {
+        cluster.getWorkers().forEach(Host::kill);
+        runWithInput(Duration.ofSeconds(5));
+        assertThat(getStatus().diagnosis()).startsWith("Stuck: no worker");
+
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(15));
+        assertThat(getStatus().diagnosis()).startsWith("Stuck: no worker");
+
+        getWorker(0).start();
+        runWithInput(Duration.ofMillis(500));
+        assertThat(getStatus().diagnosis()).doesNotStartWith("Stuck");
+    }
+
+    @Test
+    void listsLossOfEachOfTwoLeadersOnceAndAtItsTime() {
+        long firstLossMillis = getStatus().lastCheckpoint().completionEpochMillis();
+        Host first = cluster.findLeader().orElseThrow();
+        first.kill();
+        runWithInput(Duration.ofSeconds(8));
+        long secondLossMillis = getStatus().lastCheckpoint().completionEpochMillis();
+        Host second = cluster.findLeader().orElseThrow();
+        second.kill();
+        runWithInput(Duration.ofSeconds(15));
+
+        first.start();
+        second.start();
+        runWithInput(Duration.ofSeconds(10));
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(10));
+
+        assertThat(getStatus().incidents())
+                .filteredOn(incident -> incident.cause() == Incident.Cause.COORDINATOR_LOST)
+                .satisfiesExactly(
+                        loss -> {
+                            assertThat(loss.node()).isEqualTo(first.getName());
+                            assertThat(loss.epochMillis()).isCloseTo(firstLossMillis, within(1000L));
+                        },
+                        loss -> {
+                            assertThat(loss.node()).isEqualTo(second.getName());
+                            assertThat(loss.epochMillis()).isCloseTo(secondLossMillis, within(1000L));
+                            assertThat(loss.outputGapMillis()).isBetween(15_000L, 20_000L);
+                        });
+    }
+
+    @Test
+    void listsRestartOfCoordinatorOnceWhileNoCheckpointCompletes() {
+        cluster.getWorkers().forEach(Host::kill);
+        runWithInput(Duration.ofSeconds(30));
+        Host leader = cluster.findLeader().orElseThrow();
+        Host follower = cluster.getCoordinators().stream()
+                .filter(host -> host != leader)
+                .findFirst()
+                .orElseThrow();
+        follower.kill();
+        runWithInput(Duration.ofSeconds(5));
+        follower.start();
+        runWithInput(Duration.ofSeconds(5));
+
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(5));
+
+        assertThat(getStatus().incidents())
+                .filteredOn(incident -> incident.cause() == Incident.Cause.COORDINATOR_LOST)
+                .extracting(Incident::node)
+                .containsExactly(follower.getName());
+    }
+
     private List<Incident> listWorkerLosses() {
         return getStatus().incidents().stream()
                 .filter(incident -> incident.cause() == Incident.Cause.WORKER_LOST)

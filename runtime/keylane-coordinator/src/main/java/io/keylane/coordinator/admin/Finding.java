@@ -16,6 +16,7 @@ public record Finding(Cause cause, List<String> nodes, String description) {
         STOPPED("Stopped"),
         FINISHED("Finished"),
         CONNECTOR_UNREACHABLE("Stuck"),
+        ALL_WORKERS_LOST("Stuck"),
         STORAGE_QUORUM_LOST("Stuck"),
         LEADER_CUT_OFF("Stuck"),
         SLOW_KEY("Slow"),

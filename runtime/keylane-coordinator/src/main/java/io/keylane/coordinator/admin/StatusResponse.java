@@ -113,6 +113,11 @@ public record StatusResponse(
                 newErasures);
     }
 
+    /** Returns whether {@code underReplicatedShardCount} lacks the report of a storage node. */
+    public boolean hasUnknownReplicas() {
+        return storageNodes.stream().anyMatch(StorageNodeStatus::isUnknown);
+    }
+
     /** Returns the nodes from which a new leader has yet to hear. */
     public List<String> listUnknownNodes() {
         return Stream.of(

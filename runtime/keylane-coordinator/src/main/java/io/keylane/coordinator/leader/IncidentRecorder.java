@@ -1,34 +1,75 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.WorkerSession;
+import io.keylane.coordinator.monitoring.WorkerObservation;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.RecordIncident;
 import io.keylane.coordinator.state.IncidentHistory;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.coordinator.state.StoredIncident;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the incidents of one job that need no new attempt, until they are committed. */
 final class IncidentRecorder {
+    /**
+     * The start of this leadership.
+     *
+     * @param previousHistory the incidents of the earlier leaders
+     * @param previousEndMillis the time of the previous leader's last checkpoint or incident
+     */
+    private record Election(StoredIncident incident, IncidentHistory previousHistory, long previousEndMillis) {
+        /** A job that waits for a worker commits nothing, so the previous leader may have outlived {@code previousEndMillis}. */
+        boolean wasWaitingForWorker() {
+            return previousHistory.incidents().stream()
+                    .anyMatch(earlier -> earlier.outputGapMillis() == StoredIncident.UNFINISHED_GAP
+                            && earlier.cause() == StoredIncident.Cause.WORKER_LOST);
+        }
+
+        /** Returns whether an earlier leader may have recorded the loss that preceded the node's latest start. */
+        boolean mayHaveRecordedLoss(String nodeName) {
+            StoredIncident last = wasWaitingForWorker()
+                    ? previousHistory.findLastIncident(nodeName)
+                    : previousHistory.findOpenIncident(nodeName);
+            return last != null && last.cause() == StoredIncident.Cause.COORDINATOR_LOST;
+        }
+    }
+
     private final LeaderContext context;
     private final Queue<Change> pendingChanges = new ArrayDeque<>();
     private final Map<String, Boolean> availabilityByNode = new HashMap<>();
 
-    /** The output's age at the previous sample. */
-    private long previousAgeMillis;
+    /** The output time of {@link #trackConnectorOutage} at the previous sample. */
+    private long previousOutputMillis = Long.MAX_VALUE;
+
+    /** Null if the job did not run at this leadership's start. */
+    private @Nullable Election election;
 
     IncidentRecorder(LeaderContext context) {
         this.context = context;
     }
 
-    void recordLeaderChange() {
-        addIncident(context.environment.getEndpoint().name(), StoredIncident.Cause.LEADER_CHANGED, describeElection());
+    void recordLeaderChange(String jobName) {
+        String nodeName = context.environment.getEndpoint().name();
+        StoredIncident incident = createIncident(
+                nodeName,
+                StoredIncident.Cause.LEADER_CHANGED,
+                "coordinator '%s' became the leader in term %d".formatted(nodeName, context.term));
+        IncidentHistory history = context.state.getIncidents(jobName);
+        List<StoredCheckpoint> last = context.state.getHistory(jobName).listCheckpoints(null, 1);
+        long previousEndMillis = history.incidents().stream()
+                .mapToLong(StoredIncident::epochMillis)
+                .reduce(last.isEmpty() ? incident.epochMillis() : last.get(0).completionEpochMillis(), Math::max);
+        election = new Election(incident, history, Math.min(previousEndMillis, incident.epochMillis()));
+        addIncident(incident);
     }
 
     /** Records a worker that has left on request, if its last incident or the next attempt would show it as lost. */
@@ -48,48 +89,58 @@ final class IncidentRecorder {
 
     /** Records the storage nodes and coordinators that have become unavailable, or have returned. */
     void recordNodeLosses(StatusResponse status) {
-        // A new leader has yet to hear from the nodes.
+        IncidentHistory history = context.state.getIncidents(status.job());
+        for (CoordinatorStatus node : status.coordinators()) {
+            if (node.isAlive() && !availabilityByNode.containsKey(node.name())) {
+                recordUnobservedRestart(history, node);
+            }
+            if (!node.isUnknown()) {
+                String failure = node.isAlive() ? "" : "coordinator '%s' is unreachable".formatted(node.name());
+                updateAvailability(history, node.name(), StoredIncident.Cause.COORDINATOR_LOST, failure);
+            }
+        }
+        // A new leader has yet to hear from the storage nodes.
         if (!context.clock.hasElapsed(0, context.timeouts.silence().multipliedBy(2))) {
             return;
         }
-        IncidentHistory history = context.state.getIncidents(status.job());
         for (var node : status.storageNodes()) {
             if (node.shardCount() > 0 || node.describeFailure().isEmpty()) {
                 updateAvailability(history, node.name(), StoredIncident.Cause.STORAGE_LOST, node.describeFailure());
             }
         }
-        for (var node : status.coordinators()) {
-            String failure =
-                    node.isAlive() || node.isUnknown() ? "" : "coordinator '%s' is unreachable".formatted(node.name());
-            updateAvailability(history, node.name(), StoredIncident.Cause.COORDINATOR_LOST, failure);
-        }
     }
 
     /**
-     * Records the start and the end of an outage. Checkpoints continue during it, so they do not end its gap.
+     * Records the start and the end of an outage for all workers. Checkpoints continue during it, so they do not end its gap.
      *
-     * @param description what all workers cannot reach, or empty
+     * @param workers the live ones
+     * @param outputMillis the trigger time of the newest checkpoint whose output is visible, or 0
      */
-    void trackConnectorOutage(String jobName, String description, long outputAgeMillis) {
-        boolean hasOutputResumed = outputAgeMillis <= previousAgeMillis;
-        previousAgeMillis = outputAgeMillis;
+    void trackConnectorOutage(String jobName, List<WorkerObservation> workers, long outputMillis) {
+        boolean hasNewOutput = outputMillis > previousOutputMillis;
+        previousOutputMillis = outputMillis;
         if (!pendingChanges.isEmpty()) {
             return;
         }
         long nowMillis = context.environment.getEpochMillis();
-        StoredIncident last = context.state.getIncidents(jobName).outage();
-        if (last == null) {
-            if (!description.isEmpty()) {
+        StoredIncident outage = context.state.getIncidents(jobName).outage();
+        if (outage == null) {
+            if (workers.stream().noneMatch(worker -> worker.connectorOutage().isEmpty())) {
                 addIncident(new StoredIncident(
                         "",
                         StoredIncident.Cause.CONNECTOR_UNREACHABLE,
-                        description,
-                        nowMillis - outputAgeMillis,
+                        workers.get(0).connectorOutage(),
+                        outputMillis == 0 ? nowMillis : Math.min(outputMillis, nowMillis),
                         0,
                         StoredIncident.UNFINISHED_GAP));
             }
-        } else if (description.isEmpty() && hasOutputResumed) {
-            addIncident(last.withOutputGap(Math.max(0, nowMillis - outputAgeMillis - last.epochMillis())));
+        } else if (hasNewOutput
+                // A process that has just started has not yet noticed the outage.
+                && workers.stream()
+                        .anyMatch(worker ->
+                                worker.isMember() && worker.connectorOutage().isEmpty())) {
+            // The new output's checkpoint may date from the outage, so outputMillis is not its end.
+            addIncident(outage.withOutputGap(Math.max(0, nowMillis - outage.epochMillis())));
         }
     }
 
@@ -102,6 +153,21 @@ final class IncidentRecorder {
         pendingChanges.remove(change);
     }
 
+    /** Records the loss of a coordinator that has started after the previous leader's end, unless that leader has recorded it. */
+    private void recordUnobservedRestart(IncidentHistory history, CoordinatorStatus node) {
+        if (election != null
+                && context.environment.getEpochMillis() - node.uptimeMillis() > election.previousEndMillis()
+                && !election.mayHaveRecordedLoss(node.name())) {
+            addLossBeforeElection(
+                    election,
+                    history,
+                    node.name(),
+                    StoredIncident.Cause.COORDINATOR_LOST,
+                    "coordinator '%s' was lost, and has restarted".formatted(node.name()));
+            availabilityByNode.put(node.name(), false);
+        }
+    }
+
     /** {@code failure} is empty for an available node. At its first call for a node, a leader relies on the history. */
     private void updateAvailability(
             IncidentHistory history, String nodeName, StoredIncident.Cause cause, String failure) {
@@ -111,27 +177,32 @@ final class IncidentRecorder {
         if (failure.isEmpty() && !wasAvailable) {
             pendingChanges.add(new Change.RecordReturn(nodeName));
         } else if (!failure.isEmpty() && wasAvailable) {
-            // A node that is down at a leader's first look is dated from the election.
-            StoredIncident election = observed == null
-                    ? history.findLastIncident(context.environment.getEndpoint().name())
-                    : null;
-            if (election != null && election.description().equals(describeElection())) {
-                addIncident(new StoredIncident(
-                        nodeName, cause, failure, election.epochMillis(), 0, election.outputGapMillis()));
+            if (observed == null && election != null) {
+                addLossBeforeElection(election, history, nodeName, cause, failure);
             } else {
-                addIncident(nodeName, cause, failure);
+                addIncident(createIncident(nodeName, cause, failure));
             }
         }
     }
 
-    private String describeElection() {
-        return "coordinator '%s' became the leader in term %d"
-                .formatted(context.environment.getEndpoint().name(), context.term);
+    /** The loss gets the election's gap. A coordinator's has ended the previous leadership, so it gets the time of that end. */
+    private void addLossBeforeElection(
+            Election start, IncidentHistory history, String nodeName, StoredIncident.Cause cause, String description) {
+        long gapMillis = history.incidents().stream()
+                .filter(incident ->
+                        incident.withOutputGap(StoredIncident.UNFINISHED_GAP).equals(start.incident()))
+                .mapToLong(StoredIncident::outputGapMillis)
+                .findAny()
+                .orElse(StoredIncident.UNFINISHED_GAP);
+        long lossMillis = cause == StoredIncident.Cause.COORDINATOR_LOST && !start.wasWaitingForWorker()
+                ? start.previousEndMillis()
+                : start.incident().epochMillis();
+        addIncident(new StoredIncident(nodeName, cause, description, lossMillis, 0, gapMillis));
     }
 
-    private void addIncident(String nodeName, StoredIncident.Cause cause, String description) {
-        addIncident(new StoredIncident(
-                nodeName, cause, description, context.environment.getEpochMillis(), 0, StoredIncident.UNFINISHED_GAP));
+    private StoredIncident createIncident(String nodeName, StoredIncident.Cause cause, String description) {
+        return new StoredIncident(
+                nodeName, cause, description, context.environment.getEpochMillis(), 0, StoredIncident.UNFINISHED_GAP);
     }
 
     private void addIncident(StoredIncident incident) {

@@ -23,7 +23,7 @@ final class JobControllers {
         for (JobRecord job : context.state.getJobs()) {
             JobController controller = getController(job.name());
             if (job.lifecycle().isActive() && !job.attempt().workers().isEmpty()) {
-                controller.incidents.recordLeaderChange();
+                controller.incidents.recordLeaderChange(job.name());
             }
         }
     }

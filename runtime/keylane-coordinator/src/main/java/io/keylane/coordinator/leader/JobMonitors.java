@@ -133,7 +133,10 @@ final class JobMonitors {
         JobRecord job = controller.findJob();
         if (job != null
                 && getMonitor(job.name())
-                        .updateProgress(job, controller.getTracker(job).getVisibleEpoch(job))) {
+                        .updateProgress(
+                                job,
+                                controller.getTracker(job).getVisibleEpoch(job),
+                                () -> observeWorkers(controller, job))) {
             JobMonitor monitor = getMonitor(job.name());
             Set<String> laggingWorkers = monitor.listLaggingWorkers();
             controller.scheduler.exclusions.setBacklog(monitor.hasSourceBacklog(), laggingWorkers);
@@ -144,9 +147,7 @@ final class JobMonitors {
                 if (status.workers().stream().anyMatch(WorkerStatus::isAlive)
                         && status.workers().stream().noneMatch(WorkerStatus::isUnknown)) {
                     controller.incidents.trackConnectorOutage(
-                            job.name(),
-                            findCommonOutage(observeWorkers(controller, job)),
-                            Objects.requireNonNullElse(getMonitor(job.name()).computeOutputAgeMillis(job), 0L));
+                            job.name(), observeWorkers(controller, job), monitor.getOutputEpochMillis(job));
                 }
             }
         }
@@ -168,13 +169,9 @@ final class JobMonitors {
                         job,
                         shards,
                         observeWorkers(controller, job),
+                        !job.attempt().workers().isEmpty()
+                                && controller.workers.getAdmitted().isEmpty(),
                         showsKeys);
-    }
-
-    private static String findCommonOutage(List<WorkerObservation> workers) {
-        List<String> outages =
-                workers.stream().map(WorkerObservation::connectorOutage).toList();
-        return outages.isEmpty() || outages.contains("") ? "" : outages.get(0);
     }
 
     private static ShardHealth assessShards(JobController controller, JobRecord job) {
@@ -186,6 +183,7 @@ final class JobMonitors {
                 .filter(session -> session.detector.isAlive())
                 .map(session -> new WorkerObservation(
                         session.getName(),
+                        session.isMemberOf(job),
                         session.health.connectorOutage.isEmpty()
                                 ? session.health.writerOutage
                                 : session.health.connectorOutage,

@@ -73,7 +73,7 @@ final class LoadMonitor {
 
     void handleReport(String workerName, LoadReport report, JobRecord job) {
         Attempt attempt = job.attempt();
-        int workerIndex = attempt.findWorker(workerName, report.incarnation());
+        int workerIndex = attempt.findLane(workerName, report.incarnation(), report.isGuest());
         if (workerIndex < 0 || report.attempt() != attempt.number()) {
             return;
         }
@@ -81,6 +81,10 @@ final class LoadMonitor {
             beginAttempt(job);
         }
         checkLengths(report, workerIndex, attempt);
+        if (report.isGuest()) {
+            // LaneScheduler balances an attempt that has a guest.
+            return;
+        }
         Reports reports = workers.get(workerIndex);
         LoadReport previous = reports.latest;
         if (previous == null) {

@@ -88,7 +88,7 @@ final class StatusReporter {
                     controller == null ? List.of() : describeWorkers(controller, null),
                     describeStorageNodes(nodes, null),
                     reason,
-                    Measurements.NONE,
+                    Measurements.UNKNOWN,
                     List.of(),
                     List.of(),
                     List.of(),
@@ -123,7 +123,7 @@ final class StatusReporter {
                 describeWorkers(controller, job),
                 describeStorageNodes(nodes, job.placement()),
                 condition.reason(),
-                Measurements.NONE,
+                Measurements.UNKNOWN,
                 List.of(),
                 context.state.getIncidents(job.name()).incidents().stream()
                         .map(Responses::describeIncident)

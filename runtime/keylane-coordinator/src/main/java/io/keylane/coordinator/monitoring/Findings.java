@@ -25,12 +25,9 @@ final class Findings {
         findings.addAll(added);
     }
 
-    /**
-     * @param hasAllStatistics whether the measurements cover each worker that has tasks
-     * @param alignments the result of {@link AlignmentDiagnosis#describeAlignments}
-     */
-    StatusResponse applyTo(StatusResponse status, boolean hasAllStatistics, String alignments) {
-        String activity = hasAllStatistics ? describeActivity(status.measurements()) : "rate unknown";
+    /** @param alignments the result of {@link AlignmentDiagnosis#describeAlignments} */
+    StatusResponse applyTo(StatusResponse status, String alignments) {
+        String activity = describeActivity(status.measurements());
         List<Finding> sorted = findings.isEmpty()
                 ? List.of(new Finding(Finding.Cause.HEALTHY, List.of(), activity))
                 : findings.stream()
@@ -49,7 +46,9 @@ final class Findings {
     }
 
     private static String describeActivity(Measurements figures) {
-        if (figures.recordsPerSecond() > 0 || figures.pendingRecordCount() > 0) {
+        if (figures.equals(Measurements.UNKNOWN)) {
+            return "rate unknown";
+        } else if (figures.recordsPerSecond() > 0 || figures.pendingRecordCount() > 0) {
             return String.format(Locale.ROOT, "%,d records/s", figures.recordsPerSecond());
         }
         return figures.sourceLag() > 0

@@ -61,7 +61,9 @@ public final class JobMeters {
         addFigure(
                 "keylane.job.under.replicated.shards",
                 "Shards with a replica that lags or is unreachable",
-                job -> job.status().underReplicatedShardCount());
+                job -> job.status().hasUnknownReplicas()
+                        ? Double.NaN
+                        : job.status().underReplicatedShardCount());
         addFigure("keylane.job.slow.keys", "Keys whose queue limits their task's input", job ->
                 (double) job.status().keys().stream().filter(KeyStatus::isSlow).count());
         addFigure(

@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class JobMonitor {
     private List<GraphVertex> graph = List.of();
     private long maxEventTimeLeadMillis = Long.MAX_VALUE;
     private long sampleNanos;
+    private boolean hasSourceBacklog;
     private long watermark = Long.MIN_VALUE;
     private long watermarkDelayNanos;
 
@@ -76,7 +79,7 @@ public final class JobMonitor {
     }
 
     public void handleLoadReport(String workerName, LoadReport report) {
-        taskLoads.handleReport(workerName, report);
+        taskLoads.handleReport(workerName, report, getNanos());
     }
 
     public void handlePhases(List<PhaseDuration> phases) {
@@ -95,48 +98,42 @@ public final class JobMonitor {
      * Called at each tick and report. Returns whether it has added a sample.
      *
      * @param visibleEpoch the epoch through which all output is visible
+     * @param workers supplies the live workers
      */
-    public boolean updateProgress(JobRecord job, long visibleEpoch) {
+    public boolean updateProgress(JobRecord job, long visibleEpoch, Supplier<List<WorkerObservation>> workers) {
         while (!unpublishedCommits.isEmpty() && unpublishedCommits.getFirst().epoch() <= visibleEpoch) {
             visibleEpochMillis = unpublishedCommits.removeFirst().triggerEpochMillis();
         }
         boolean isSampleDue = getNanos() - sampleNanos >= SAMPLE_INTERVAL_NANOS;
         if (isSampleDue) {
-            addSample(job);
+            addSample(job, workers.get());
         }
         return isSampleDue;
     }
 
-    /** Returns {@code baseStatus} with the figures and the diagnosis. */
+    /**
+     * Returns {@code baseStatus} with the figures and the diagnosis.
+     *
+     * @param hasLostAllWorkers whether the attempt has had workers, and none is admitted
+     */
     public StatusResponse diagnoseStatus(
             StatusResponse baseStatus,
             JobRecord job,
             ShardHealth shards,
             List<WorkerObservation> workers,
+            boolean hasLostAllWorkers,
             boolean showsKeys) {
-        boolean hasAllStatistics = !statisticsByWorker.isEmpty()
-                && job.attempt().workers().stream()
-                        .allMatch(worker ->
-                                statisticsByWorker.containsKey(worker.endpoint().name()));
-        boolean hasOutage =
-                workers.stream().anyMatch(worker -> !worker.connectorOutage().isEmpty());
-        Measurements figures = combineMeasurements();
-        // A source that does not answer keeps its last lag, so only a positive one still says something.
-        boolean isLagUnknown = figures.sourceLag() == 0 && (hasOutage || !hasAllStatistics);
+        Set<String> memberNames = listMemberNames(workers);
         StatusResponse status = baseStatus.withFigures(
-                isLagUnknown ? figures.withUnknownLag() : figures,
-                listKeys(job, showsKeys),
+                computeFigures(job, workers),
+                listKeys(job, memberNames, showsKeys),
                 computeOutputAgeMillis(job),
-                taskLoads.listBusiestTasks(
-                        job.attempt(),
-                        name -> baseStatus.workers().stream()
-                                .anyMatch(worker ->
-                                        worker.isAlive() && worker.name().equals(name)),
-                        MAX_TASK_COUNT));
+                taskLoads.listBusiestTasks(job.attempt(), memberNames, MAX_TASK_COUNT));
         long nowMillis = environment.getEpochMillis();
         ProgressDiagnosis progress = createProgressDiagnosis(status);
         var findings = new Findings();
         findings.addFinding(progress.findHalt());
+        findings.addFinding(hasLostAllWorkers ? progress.findWorkerLoss() : null);
         findings.addFindings(new StorageDiagnosis(status, shards, progress.isCheckpointOverdue()).listFindings());
         findings.addFindings(new NodeDiagnosis(
                         status,
@@ -161,13 +158,12 @@ public final class JobMonitor {
                     GraphVertex.listEventTimeSources(graph),
                     Duration.ofNanos(watermarkDelayNanos)));
         }
-        return findings.applyTo(status, hasAllStatistics, AlignmentDiagnosis.describeAlignments(job));
+        return findings.applyTo(status, AlignmentDiagnosis.describeAlignments(job));
     }
 
     /** Returns false if the sources do not know their lag. */
     public boolean hasSourceBacklog() {
-        return !samples.isEmpty()
-                && SpeedDiagnosis.hasSourceBacklog(samples.getLast().measurements());
+        return hasSourceBacklog;
     }
 
     /** Returns the workers whose own partitions have a backlog, which may be a small part of the job's input. */
@@ -229,9 +225,8 @@ public final class JobMonitor {
                 !job.attempt().listMergedSources().isEmpty());
     }
 
-    private List<KeyStatus> listKeys(JobRecord job, boolean showsKeys) {
-        return job.attempt().listWorkersWithoutGuests().stream()
-                .map(worker -> worker.endpoint().name())
+    private List<KeyStatus> listKeys(JobRecord job, Set<String> memberNames, boolean showsKeys) {
+        return memberNames.stream()
                 .flatMap(name -> Stream.ofNullable(statisticsByWorker.get(name))
                         .flatMap(received -> received.statistics().keys().stream())
                         .map(report -> Map.entry(name, report)))
@@ -242,19 +237,28 @@ public final class JobMonitor {
                 .toList();
     }
 
-    /** Until output becomes visible in this leadership, the replicated time of the last output applies. */
-    public @Nullable Long computeOutputAgeMillis(JobRecord job) {
-        long epochMillis =
-                visibleEpochMillis == 0 ? state.getIncidents(job.name()).outputEpochMillis() : visibleEpochMillis;
+    /**
+     * Returns the time from which the output's age counts, or 0 before the first output. Until output becomes visible in this
+     * leadership, the replicated time of the last output applies.
+     */
+    public long getOutputEpochMillis(JobRecord job) {
+        return visibleEpochMillis == 0 ? state.getIncidents(job.name()).outputEpochMillis() : visibleEpochMillis;
+    }
+
+    private @Nullable Long computeOutputAgeMillis(JobRecord job) {
+        long epochMillis = getOutputEpochMillis(job);
         return epochMillis == 0 ? null : Math.max(0, environment.getEpochMillis() - epochMillis);
     }
 
-    private void addSample(JobRecord job) {
+    private void addSample(JobRecord job, List<WorkerObservation> workers) {
         statisticsByWorker.values().removeIf(received -> getNanos() - received.nanos() > STATISTICS_LIFETIME_NANOS);
+        taskLoads.removeReportsBefore(getNanos() - STATISTICS_LIFETIME_NANOS);
         stagingLatencies.addSample(statisticsByWorker.values().stream()
                 .map(received -> received.statistics().stagingMillisByNode())
                 .toList());
-        Measurements figures = combineMeasurements();
+        // Scheduling also uses the statistics of some workers, and those of the previous attempt.
+        hasSourceBacklog = SpeedDiagnosis.hasSourceBacklog(combineMeasurements(statisticsByWorker.keySet()));
+        Measurements figures = computeFigures(job, workers);
         long newWatermark =
                 Arrays.stream(job.recoveryPoint().keyGroupWatermarks()).min().orElseThrow();
         if (newWatermark != watermark) {
@@ -278,8 +282,33 @@ public final class JobMonitor {
         sampleNanos = getNanos();
     }
 
-    private Measurements combineMeasurements() {
-        return statisticsByWorker.values().stream()
+    /** Returns {@link Measurements#UNKNOWN} unless each process of the attempt is alive and has sent statistics. */
+    private Measurements computeFigures(JobRecord job, List<WorkerObservation> workers) {
+        Set<String> memberNames = listMemberNames(workers);
+        if (memberNames.isEmpty()
+                || memberNames.size() < job.attempt().listWorkersWithoutGuests().size()
+                || !statisticsByWorker.keySet().containsAll(memberNames)) {
+            return Measurements.UNKNOWN;
+        }
+        // A worker that cannot reach its source reports no lag, which the sum would take for 0.
+        boolean isLagUnknown = workers.stream()
+                .anyMatch(worker -> worker.isMember()
+                        && !worker.connectorOutage().isEmpty()
+                        && combineMeasurements(Set.of(worker.name())).sourceLag() <= 0);
+        Measurements figures = combineMeasurements(memberNames);
+        return isLagUnknown ? figures.withUnknownLag() : figures;
+    }
+
+    private static Set<String> listMemberNames(List<WorkerObservation> workers) {
+        return workers.stream()
+                .filter(WorkerObservation::isMember)
+                .map(WorkerObservation::name)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private Measurements combineMeasurements(Set<String> workerNames) {
+        return workerNames.stream()
+                .flatMap(name -> Stream.ofNullable(statisticsByWorker.get(name)))
                 .map(received -> received.statistics().measurements())
                 .reduce(Measurements.NONE, Measurements::combineWith);
     }

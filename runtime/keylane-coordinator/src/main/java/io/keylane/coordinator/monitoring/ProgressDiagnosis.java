@@ -2,6 +2,7 @@ package io.keylane.coordinator.monitoring;
 
 import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.Finding.Cause;
+import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.protocol.Failure;
@@ -36,6 +37,14 @@ record ProgressDiagnosis(StatusResponse status, Duration checkpointDelay, Durati
             case STALLED -> describeStall();
             case STARTING, RESTARTING -> describeStart();
         };
+    }
+
+    /** Requires that no worker is admitted. A job that has ended needs none. */
+    @Nullable
+    Finding findWorkerLoss() {
+        return status.jobState() == JobState.RESTARTING
+                ? new Finding(Cause.ALL_WORKERS_LOST, List.of(), "no worker is available; start one")
+                : null;
     }
 
     private @Nullable Finding findDelay() {

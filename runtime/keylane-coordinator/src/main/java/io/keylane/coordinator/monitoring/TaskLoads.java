@@ -9,30 +9,42 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
 
-/** The load of each task between the two latest reports of its worker. */
+/** The load of each task between the two latest reports of its lane. */
 final class TaskLoads {
-    private record Period(LoadReport start, LoadReport end) {}
+    private record Lane(String workerName, long incarnation, boolean isGuest) {}
 
-    private final Map<String, Period> periodsByWorker = new HashMap<>();
+    /** {@code receiptNanos} is the leader's time of {@code end}. */
+    private record Period(LoadReport start, LoadReport end, long receiptNanos) {}
+
+    private final Map<Lane, Period> periodsByLane = new HashMap<>();
 
     /** {@code report} must match the layout of its attempt. */
-    void handleReport(String workerName, LoadReport report) {
-        Period previous = periodsByWorker.get(workerName);
-        periodsByWorker.put(
-                workerName,
+    void handleReport(String workerName, LoadReport report, long nowNanos) {
+        var lane = new Lane(workerName, report.incarnation(), report.isGuest());
+        Period previous = periodsByLane.get(lane);
+        periodsByLane.put(
+                lane,
                 new Period(
                         previous != null && previous.end().attempt() == report.attempt() ? previous.end() : report,
-                        report));
+                        report,
+                        nowNanos));
     }
 
-    List<TaskStatus> listBusiestTasks(Attempt attempt, Predicate<String> isWorkerAlive, int limit) {
+    void removeReportsBefore(long nanos) {
+        periodsByLane.values().removeIf(period -> period.receiptNanos() - nanos < 0);
+    }
+
+    /** {@code memberNames} are the workers whose process in {@code attempt} is alive. */
+    List<TaskStatus> listBusiestTasks(Attempt attempt, Set<String> memberNames, int limit) {
         List<TaskStatus> tasks = new ArrayList<>();
-        for (AssignedWorker worker : attempt.listWorkersWithoutGuests()) {
-            Period period = periodsByWorker.get(worker.endpoint().name());
+        for (int index = 0; index < attempt.workers().size(); index++) {
+            AssignedWorker worker = attempt.workers().get(index);
+            Period period =
+                    periodsByLane.get(new Lane(worker.endpoint().name(), worker.incarnation(), attempt.isGuest(index)));
             if (period != null
-                    && isWorkerAlive.test(worker.endpoint().name())
+                    && memberNames.contains(worker.endpoint().name())
                     && period.end().attempt() == attempt.number()
                     && period.end().nanos() - period.start().nanos() > 0) {
                 addTasks(worker, period, attempt.keyGroupOwners(), tasks);

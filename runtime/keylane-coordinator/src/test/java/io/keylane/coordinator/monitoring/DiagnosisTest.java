@@ -87,7 +87,7 @@ class DiagnosisTest {
                         .listFindings());
         findings.addFinding(EventTimeDiagnosis.findStuckWatermark(
                 List.of(new SourcePosition("payments", 2, "", 0, 0)), Set.of("payments"), watermarkDelay));
-        return findings.applyTo(status, true, "").diagnosis();
+        return findings.applyTo(status, "").diagnosis();
     }
 
     @Test

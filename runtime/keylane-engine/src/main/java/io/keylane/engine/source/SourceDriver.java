@@ -346,6 +346,15 @@ public final class SourceDriver {
         return Long.MAX_VALUE;
     }
 
+    /** Returns {@link #computeLag}, or -1 while a source is unreachable, because its end offsets are then outdated. Any thread may call it. */
+    public long computeCurrentLag() {
+        return inputs.stream()
+                        .allMatch(input -> input.reader == null
+                                || input.operation.source().describeOutage().isEmpty())
+                ? computeLag()
+                : -1;
+    }
+
     /** Returns the unread offsets of the task's partitions, or -1 if no end is known. Any thread may call it. */
     public long computeLag() {
         long lag = -1;

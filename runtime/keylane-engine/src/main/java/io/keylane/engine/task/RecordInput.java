@@ -177,6 +177,10 @@ final class RecordInput {
         return sources.computeLag();
     }
 
+    long computeCurrentSourceLag() {
+        return sources.computeCurrentLag();
+    }
+
     long getRecordCount(int keyGroup) {
         return router.getRecordCount(keyGroup);
     }

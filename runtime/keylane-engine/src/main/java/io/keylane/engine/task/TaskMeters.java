@@ -86,7 +86,7 @@ final class TaskMeters {
 
     void registerMeters(TaskComponents parts) {
         addCounter("keylane.task.source.records", parts.input::getSourceRecordCount);
-        addGauge("keylane.task.source.lag", parts.input::computeSourceLag);
+        addGauge("keylane.task.source.lag", parts.input::computeCurrentSourceLag);
         addCounter("keylane.task.keyed.records", parts.executor::getFinishedRecordCount);
         addCounter("keylane.task.timers.fired", parts.executor::getFiredTimerCount);
         addCounter("keylane.task.remote.writes", parts.state.epochs::getStagedEntryCount);

@@ -138,7 +138,11 @@ final class Attempt {
         return true;
     }
 
+    /** Only the first call has an effect. */
     void startTasks() {
+        if (components.groups.stream().anyMatch(TaskGroup::isStarted)) {
+            return;
+        }
         context.job().setSinkPartitionCounts(assignment.sinkPartitionCounts());
         if (isWarmUp) {
             context.job().alignSources(source -> ReaderAlignment.UNORDERED);
@@ -236,6 +240,10 @@ final class Attempt {
 
     Exchange getExchange(int exchangeIndex) {
         return components.exchanges.get(exchangeIndex);
+    }
+
+    WorkerContext getContext() {
+        return context;
     }
 
     PhaseRecorder getPhases() {

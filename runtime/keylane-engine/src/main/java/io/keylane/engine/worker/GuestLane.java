@@ -18,15 +18,17 @@ final class GuestLane {
 
     private final WorkerContext hostContext;
     private final PreparedJob job;
+    private final Runnable onTaskClosed;
 
     private @Nullable WorkerContext context;
     private @Nullable OffsetReporter offsetReporter;
     private @Nullable Attempt attempt;
     private int closingTaskCount;
 
-    GuestLane(WorkerContext hostContext, PreparedJob job) {
+    GuestLane(WorkerContext hostContext, PreparedJob job, Runnable onTaskClosed) {
         this.hostContext = hostContext;
         this.job = job;
+        this.onTaskClosed = onTaskClosed;
     }
 
     @Nullable
@@ -78,6 +80,7 @@ final class GuestLane {
         if (--closingTaskCount == 0 && attempt != null) {
             attempt.startTasks();
         }
+        onTaskClosed.run();
     }
 
     private WorkerContext getContext() {

@@ -129,7 +129,7 @@ public final class Worker implements MessageHandler {
         // All epochs of chained operators are aligned.
         guest = guestJob == null || TaskFactory.countExchanges(job.graphs().get(0)) > 1
                 ? null
-                : new GuestLane(context, guestJob);
+                : new GuestLane(context, guestJob, this::startTasksIfNoneCloses);
         this.onRefusal = onRefusal;
         this.membership = new Membership(environment.getMainLoop(), settings.membership());
         registration = new ControlMessage.WorkerRegistration(
@@ -155,7 +155,8 @@ public final class Worker implements MessageHandler {
                 0);
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
-        telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
+        telemetry =
+                new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt, this::findGuestAttempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
     }
 
@@ -432,9 +433,7 @@ public final class Worker implements MessageHandler {
                 && newestDirective.jobInstanceId().equals(jobInstanceId)) {
             newAttempt.applyDirective(newestDirective, newestDirective.isStopping());
         }
-        if (closingTaskCount == 0) {
-            newAttempt.startTasks();
-        }
+        startTasksIfNoneCloses();
         startDiscovery(assignment);
     }
 
@@ -512,7 +511,13 @@ public final class Worker implements MessageHandler {
 
     private void handleTaskClosed() {
         closingNanos = 0;
-        if (--closingTaskCount == 0 && attempt != null) {
+        closingTaskCount--;
+        startTasksIfNoneCloses();
+    }
+
+    /** A new task may have the index of a closing one of either lane, which would remove the meters of both. */
+    private void startTasksIfNoneCloses() {
+        if (attempt != null && !hasClosingTask()) {
             attempt.startTasks();
         }
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's own meters, and its periodic load reports and statistics for the leader. Thread ownership: the main loop. */
@@ -18,15 +19,21 @@ final class WorkerTelemetry {
     private final CoordinatorLink link;
     private final long incarnation;
     private final Supplier<@Nullable Attempt> currentAttempt;
+    private final Supplier<@Nullable Attempt> guestAttempt;
     private final AtomicLong unpublishedBytesGauge = new AtomicLong();
     private final AtomicLong backpressureGauge = new AtomicLong();
 
     WorkerTelemetry(
-            WorkerContext context, CoordinatorLink link, long incarnation, Supplier<@Nullable Attempt> currentAttempt) {
+            WorkerContext context,
+            CoordinatorLink link,
+            long incarnation,
+            Supplier<@Nullable Attempt> currentAttempt,
+            Supplier<@Nullable Attempt> guestAttempt) {
         this.context = context;
         this.link = link;
         this.incarnation = incarnation;
         this.currentAttempt = currentAttempt;
+        this.guestAttempt = guestAttempt;
         MeterRegistry registry = context.registry();
         List<TimedLoop> taskLoops = context.taskLoops();
         registry.gauge("keylane.worker.unpublished.bytes", unpublishedBytesGauge);
@@ -40,36 +47,54 @@ final class WorkerTelemetry {
     }
 
     void start() {
-        link.repeatAction(context.settings().membership().loadReportIntervalNanos(), this::sendLoadReport);
+        link.repeatAction(context.settings().membership().loadReportIntervalNanos(), this::sendLoadReports);
         link.repeatAction(PHASE_REPORT_INTERVAL_NANOS, this::sendPhaseReport);
         StatisticsSampler sampler = new StatisticsSampler(context);
         link.repeatAction(StatisticsSampler.INTERVAL_NANOS, () -> sendStatistics(sampler));
     }
 
     void updateGauges() {
-        Attempt attempt = currentAttempt.get();
-        unpublishedBytesGauge.set(attempt == null ? 0 : attempt.reporter.getUnpublishedBytes());
-        backpressureGauge.set(attempt != null && attempt.reporter.isBackpressured() ? 1 : 0);
+        List<Attempt> lanes = listLanes();
+        unpublishedBytesGauge.set(lanes.stream()
+                .mapToLong(lane -> lane.reporter.getUnpublishedBytes())
+                .sum());
+        backpressureGauge.set(lanes.stream().anyMatch(lane -> lane.reporter.isBackpressured()) ? 1 : 0);
     }
 
-    private void sendLoadReport() {
+    private List<Attempt> listLanes() {
+        return Stream.concat(Stream.ofNullable(currentAttempt.get()), Stream.ofNullable(guestAttempt.get()))
+                .toList();
+    }
+
+    private void sendLoadReports() {
         Attempt attempt = currentAttempt.get();
         if (attempt != null) {
             context.threads().updatePlan(attempt.reporter.getTaskLoads());
-            long[] busyNanos = IntStream.range(0, context.job().graphs().size())
-                    .mapToLong(slot -> context.taskLoops()
-                            .get(context.threads().getThreadIndex(slot))
-                            .getBusyNanos())
-                    .toArray();
-            link.sendToLeader(new ControlMessage.LoadReport(
-                    context.job().name(),
-                    incarnation,
-                    attempt.getNumber(),
-                    context.environment().getMainLoop().getNanos(),
-                    busyNanos,
-                    attempt.reporter.getRecordCounts(),
-                    context.threads().hasBetterPlan()));
+            sendLoadReport(attempt, false);
         }
+        Attempt guest = guestAttempt.get();
+        if (guest != null) {
+            sendLoadReport(guest, true);
+        }
+    }
+
+    private void sendLoadReport(Attempt lane, boolean isGuest) {
+        WorkerContext laneContext = lane.getContext();
+        long[] busyNanos = IntStream.range(0, laneContext.job().graphs().size())
+                .mapToLong(slot -> laneContext
+                        .taskLoops()
+                        .get(laneContext.threads().getThreadIndex(slot))
+                        .getBusyNanos())
+                .toArray();
+        link.sendToLeader(new ControlMessage.LoadReport(
+                context.job().name(),
+                incarnation,
+                lane.getNumber(),
+                context.environment().getMainLoop().getNanos(),
+                busyNanos,
+                lane.reporter.getRecordCounts(),
+                laneContext.threads().hasBetterPlan(),
+                isGuest));
     }
 
     private void sendPhaseReport() {
@@ -84,9 +109,9 @@ final class WorkerTelemetry {
     }
 
     private void sendStatistics(StatisticsSampler sampler) {
-        Attempt attempt = currentAttempt.get();
-        Message statistics = sampler.takeSample(attempt == null ? List.of() : attempt.reporter.getKeyReports());
-        if (attempt != null) {
+        List<Attempt> lanes = listLanes();
+        Message statistics = sampler.takeSample(lanes);
+        if (!lanes.isEmpty()) {
             link.sendToLeader(statistics);
         }
     }

@@ -212,6 +212,7 @@ public sealed interface ControlMessage extends Message {
      * @param busyNanos the time in which the thread of each task was running, in task order
      * @param recordCounts the keyed records of each of the worker's key groups, in key group order
      * @param hasBetterThreadLayout whether a new attempt would relieve the worker's busiest thread
+     * @param isGuest whether it describes the worker's second lane
      */
     record LoadReport(
             String jobName,
@@ -220,7 +221,8 @@ public sealed interface ControlMessage extends Message {
             long nanos,
             long[] busyNanos,
             long[] recordCounts,
-            boolean hasBetterThreadLayout)
+            boolean hasBetterThreadLayout,
+            boolean isGuest)
             implements ControlMessage {}
 
     /**

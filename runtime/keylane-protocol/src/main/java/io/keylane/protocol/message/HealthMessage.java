@@ -45,6 +45,6 @@ public sealed interface HealthMessage extends Message {
     record SpeedTest(int threadCount) implements HealthMessage {}
 
     /** Tells the leader which workers and storage nodes a follower can exchange messages with. */
-    record FollowerReport(int reachableNodeCount, List<String> reachableNodes, String failure)
+    record FollowerReport(int reachableNodeCount, List<String> reachableNodes, String failure, long uptimeMillis)
             implements HealthMessage {}
 }

@@ -55,9 +55,11 @@ public final class StatusCommand implements Callable<Integer> {
         }
         printField(
                 "Shards",
-                "%d, %d under-replicated, %d moving"
+                "%d, %s under-replicated, %d moving"
                         .formatted(
-                                status.keyGroupCount(), status.underReplicatedShardCount(), status.movingShardCount()));
+                                status.keyGroupCount(),
+                                status.hasUnknownReplicas() ? "n/a" : status.underReplicatedShardCount(),
+                                status.movingShardCount()));
         printField(
                 "Scrub",
                 formatScrub(status.storageNodes().stream()
@@ -126,11 +128,11 @@ public final class StatusCommand implements Callable<Integer> {
         for (var node : status.storageNodes()) {
             printField(
                     node.name(),
-                    "%s, %d shards, %d lagging  %s"
+                    "%s, %d shards%s  %s"
                             .formatted(
                                     formatLiveness(node.isAlive(), node.isUnknown()),
                                     node.shardCount(),
-                                    node.laggingShardCount(),
+                                    node.isAlive() ? ", %d lagging".formatted(node.laggingShardCount()) : "",
                                     node.diskFailure()));
         }
     }

@@ -1,0 +1,13 @@
+# dashboard-12: incidents did not fit a narrow screen, and lost their selection
+
+**Found by** a model's independent test of the dashboard of 0.4.0, in a browser.
+
+**Cause.** Three columns that do not wrap filled a card of 390 px before the description began. Each refresh replaced all nodes of the page, and so ended a selection.
+
+**Fix.** Below 700 px, the description has a line of its own. A refresh keeps each unchanged node, also if a row is inserted before it.
+
+**Rejected.** No refresh while text is selected: a forgotten selection would show old figures as current.
+
+**Test.** `MonitoringIT` measures the card's overflow at both widths, and keeps a selection through a further incident.
+
+**Cost.** None.
