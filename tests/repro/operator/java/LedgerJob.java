@@ -19,8 +19,8 @@ import java.util.List;
 /**
  * Counts the events of each account, and stores its last padding. Arguments: BOOTSTRAP_SERVERS INPUT_TOPIC OUTPUT [FEATURE...]. OUTPUT is
  * a topic, or a directory if it starts with a slash. An input value is "account,timeMillis,sequence,padding". The feature
- * "sliding=NAME:SIZE:SLIDE:LATENESS" adds a window that counts, and "ttl=MILLIS" a state with that TTL.
- * The class also compiles against release 0.3.0.
+ * "sliding=NAME:SIZE:SLIDE:LATENESS" adds a window that counts, "ttl=MILLIS" a state with that TTL, and "secrets=OPERATOR"
+ * the {@link SecretOperators}. The class compiles against each release.
  */
 public class LedgerJob implements Job {
     public record Event(String account, long timeMillis, long sequence, String padding) {}
@@ -48,6 +48,10 @@ public class LedgerJob implements Job {
         DataStream<Line> lines =
                 events.keyBy(Event::account, Serializers.STRING, EVENTS).process("account", new AccountFunction());
         for (String feature : arguments.subList(3, arguments.size())) {
+            if (feature.startsWith("secrets=")) {
+                lines = lines.union(SecretOperators.addOperators(events, EVENTS, feature.substring("secrets=".length())));
+                continue;
+            }
             if (feature.startsWith("ttl=")) {
                 ValueState<Long> lastSeen = ValueState.declare("last-seen", Serializers.LONG)
                         .withTtl(parseMillis(feature.substring("ttl=".length())), time -> time);
