@@ -222,7 +222,7 @@ public final class ExportFiles implements ImportSource {
                         inputBytes);
     }
 
-    /** Returns a name for each file that changes with its size, its time and the meaning of its lines. */
+    /** Returns a name for each file that changes with its version and the meaning of its lines. */
     public List<String> listFileIds() throws IOException {
         String prefix = getProgressPrefix();
         List<String> fileIds = new ArrayList<>();

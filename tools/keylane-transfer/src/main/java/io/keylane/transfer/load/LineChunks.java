@@ -2,6 +2,7 @@ package io.keylane.transfer.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -57,7 +58,7 @@ final class LineChunks implements Closeable {
 
     /**
      * Moves from the start to the {@code position} of a chunk, and returns whether the input before it is unchanged. It
-     * compares the names, sizes and times of earlier files, and the bytes of the current one.
+     * compares the {@link #describeVersion versions} of earlier files, and the bytes of the current one.
      */
     boolean seekPosition(String position) throws IOException {
         Matcher matcher = POSITION.matcher(position);
@@ -145,7 +146,13 @@ final class LineChunks implements Closeable {
         offset = 0;
     }
 
+    /** Names, sizes and modification times alone can be equal, as for the files of one archive. */
     static String describeVersion(Path file) throws IOException {
-        return file.getFileName() + " " + Files.size(file) + " " + Files.getLastModifiedTime(file);
+        return "%s %s %s %s"
+                .formatted(
+                        file.getFileName(),
+                        Files.size(file),
+                        Files.getLastModifiedTime(file),
+                        PrivateFiles.readFileId(file));
     }
 }

@@ -36,6 +36,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -401,6 +402,27 @@ class ExportRoundTripTest {
             assertThat(source.describeCounts()).isEqualTo("8 entries");
             writeFile("a", HEADER + "\n" + largeLine.replace('x', 'y').repeat(7));
             assertThat(source.seekProgress(progress, 1)).isFalse();
+        }
+    }
+
+    @Test
+    void keepsNoWorkOfOtherFileWithSameNameSizeAndTime() throws IOException {
+        Path header = writeFile("header", HEADER);
+        List<List<Path>> inputs = new ArrayList<>();
+        for (String value : List.of("left", "gone")) {
+            Files.createDirectory(directory.resolve(value));
+            Path file = writeFile(value + "/part-0", LINES.get(2).replace("line", value));
+            inputs.add(List.of(Files.setLastModifiedTime(file, FileTime.fromMillis(0)), header));
+        }
+        try (var first = new ExportFiles(inputs.get(0), graph, options);
+                var second = new ExportFiles(inputs.get(1), graph, options)) {
+            first.seekProgress("", 1);
+            String progress = first.readBatch().progress();
+
+            assertThat(first.seekProgress(progress, 1)).isTrue();
+            assertThat(second.seekProgress(progress, 1)).isFalse();
+            assertThat(second.listFileIds().get(0))
+                    .isNotEqualTo(first.listFileIds().get(0));
         }
     }
 
