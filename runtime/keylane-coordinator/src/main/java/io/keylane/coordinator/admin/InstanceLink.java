@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * States that {@code job} has had the state of a job instance. It outlives the job and its savepoints.
  *
- * @param origin that of the import or restore that created {@code instanceId}; null in a link that a savepoint has left
+ * @param origin that of the import or restore that created {@code instanceId}; null in a link that a savepoint, or a deleted or replaced job, has left
  */
 public record InstanceLink(
         String job, String instanceId, @Nullable ImportOrigin origin) {

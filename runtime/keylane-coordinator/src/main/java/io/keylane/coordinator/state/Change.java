@@ -397,7 +397,12 @@ public sealed interface Change {
         }
     }
 
-    record DeleteJob() implements Change {
+    /** @param keepsLink whether the job leaves a link to its instance; false in the entries of releases before 0.5.0 */
+    record DeleteJob(boolean keepsLink) implements Change {
+        public DeleteJob() {
+            this(true);
+        }
+
         @Override
         public <R> R accept(Visitor<R> visitor) {
             return visitor.visitDeleteJob(this);

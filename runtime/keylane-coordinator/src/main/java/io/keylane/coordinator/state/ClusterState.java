@@ -296,6 +296,9 @@ public final class ClusterState {
         addJob(finished, List.of());
         getHistory(jobName).recordEdit(finished, finish.epochMillis());
         if (finish.origin() != null) {
+            if (replaced != null) {
+                savepoints = savepoints.addLink(new InstanceLink(jobName, replaced.instanceId(), null));
+            }
             savepoints = savepoints.addLink(new InstanceLink(jobName, imported.instanceId(), finish.origin()));
         }
         return true;
@@ -361,6 +364,9 @@ public final class ClusterState {
                 return false;
             }
             recordDiscard(job);
+            if (deletion.keepsLink() && !ImportNames.isImportName(jobName)) {
+                savepoints = savepoints.addLink(new InstanceLink(jobName, job.instanceId(), null));
+            }
             removeJob(jobName);
             jobIds.deletePredecessors(jobName, Integer.MAX_VALUE);
             return true;

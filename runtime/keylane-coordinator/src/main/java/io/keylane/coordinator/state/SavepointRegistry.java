@@ -3,6 +3,7 @@ package io.keylane.coordinator.state;
 import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.coordinator.admin.SavepointLocation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,33 +29,70 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
                 .toList();
     }
 
-    /** Returns {@code jobName} and each deleted job that has shared an instance with one of these, since a restore or import can rename a job. */
+    /** Returns {@code jobName} and the name of each deleted job that has shared an instance with one of these, since a restore or import can rename a job. */
     public Set<String> listLinkedJobNames(String jobName, Function<String, @Nullable JobRecord> jobFinder) {
-        List<InstanceLink> allLinks = concatDistinct(links, createLinks(locations));
+        return collectJobNames(jobName, listFormerLinks(jobName, jobFinder));
+    }
+
+    /** Returns the locations of all {@link #listLinkedJobNames linked jobs}, without those of a later job that has taken one's name. */
+    public List<SavepointLocation> listErasedLocations(
+            String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+        JobRecord job = jobFinder.apply(jobName);
+        Set<InstanceLink> formerLinks = listFormerLinks(jobName, jobFinder);
+        Set<String> jobNames = collectJobNames(jobName, formerLinks);
+        return concatDistinct(
+                listLocations(jobName, job == null ? null : job.instanceId()),
+                locations.stream()
+                        .filter(location ->
+                                jobNames.contains(location.job()) && formerLinks.contains(createLink(location)))
+                        .toList());
+    }
+
+    private static Set<String> collectJobNames(String jobName, Set<InstanceLink> candidateLinks) {
         Set<String> jobNames = new LinkedHashSet<>(Set.of(jobName));
         List<String> formerNames;
         do {
-            Set<String> instanceIds = allLinks.stream()
+            Set<String> instanceIds = candidateLinks.stream()
                     .filter(link -> jobNames.contains(link.job()))
                     .flatMap(InstanceLink::streamInstanceIds)
                     .collect(Collectors.toSet());
-            formerNames = allLinks.stream()
+            formerNames = candidateLinks.stream()
                     .filter(link -> link.streamInstanceIds().anyMatch(instanceIds::contains))
                     .map(InstanceLink::job)
-                    .filter(name -> jobFinder.apply(name) == null)
                     .toList();
         } while (jobNames.addAll(formerNames));
         return jobNames;
     }
 
-    /** Returns the locations of all {@link #listLinkedJobNames linked jobs}. */
-    public List<SavepointLocation> listErasedLocations(
-            String jobName, Function<String, @Nullable JobRecord> jobFinder) {
-        JobRecord job = jobFinder.apply(jobName);
-        return listLinkedJobNames(jobName, jobFinder).stream()
-                .flatMap(name -> listLocations(name, job == null ? null : job.instanceId()).stream())
-                .distinct()
-                .toList();
+    /** Returns all links but those that belong to another existing job than {@code jobName}. */
+    private Set<InstanceLink> listFormerLinks(String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+        Set<InstanceLink> formerLinks = new LinkedHashSet<>(concatDistinct(links, createLinks(locations)));
+        formerLinks.stream().collect(Collectors.groupingBy(InstanceLink::job)).forEach((name, namedLinks) -> {
+            JobRecord job = name.equals(jobName) ? null : jobFinder.apply(name);
+            if (job != null) {
+                selectOwnLinks(job, namedLinks).forEach(formerLinks::remove);
+            }
+        });
+        return formerLinks;
+    }
+
+    /** Returns those links of the name of {@code job} that restores and imports connect to it. Releases before 0.5.0 recorded none, so then all may. */
+    private static List<InstanceLink> selectOwnLinks(JobRecord job, List<InstanceLink> namedLinks) {
+        if (job.isImported()
+                && namedLinks.stream()
+                        .noneMatch(link ->
+                                link.origin() != null && link.instanceId().equals(job.instanceId()))) {
+            return namedLinks;
+        }
+        Set<String> instanceIds = new HashSet<>(Set.of(job.instanceId()));
+        List<InstanceLink> ownLinks;
+        do {
+            ownLinks = namedLinks.stream()
+                    .filter(link -> link.streamInstanceIds().anyMatch(instanceIds::contains))
+                    .toList();
+        } while (instanceIds.addAll(
+                ownLinks.stream().flatMap(InstanceLink::streamInstanceIds).toList()));
+        return ownLinks;
     }
 
     /** Keeps the revision, which later commands of an earlier release's log expect. */
@@ -99,9 +137,11 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
     }
 
     private static List<InstanceLink> createLinks(List<SavepointLocation> locations) {
-        return locations.stream()
-                .map(location -> new InstanceLink(location.job(), location.jobInstanceId(), null))
-                .toList();
+        return locations.stream().map(SavepointRegistry::createLink).toList();
+    }
+
+    private static InstanceLink createLink(SavepointLocation location) {
+        return new InstanceLink(location.job(), location.jobInstanceId(), null);
     }
 
     private static <T> List<T> concatDistinct(List<T> first, List<T> second) {

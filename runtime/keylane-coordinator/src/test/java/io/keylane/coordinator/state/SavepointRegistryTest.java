@@ -10,7 +10,6 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.StateCatalog;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 final class SavepointRegistryTest {
@@ -21,6 +20,7 @@ final class SavepointRegistryTest {
                     "live", new Placement(1, List.of(new NodeEndpoint("node", "", 0)), new int[3], List.of())),
             0);
 
+    private final ClusterState state = new ClusterState();
     private final SavepointLocation monday = createLocation("first", "/monday", "a");
     private final SavepointLocation tuesday = createLocation("first", "/tuesday", "a");
     private final SavepointLocation restoredTuesday = createLocation("second", "/tuesday", "a");
@@ -35,7 +35,10 @@ final class SavepointRegistryTest {
 
     @Test
     void listsNoFurtherSavepointOfLiveJobForItsShadow() {
-        assertThat(registry.listErasedLocations("second", name -> LIVE_JOB)).containsExactly(restoredTuesday);
+        JobRecord original = JobRecord.create(2, "first", new Change.CreateJob("a", LIVE_JOB.placement()), 0);
+
+        assertThat(registry.listErasedLocations("second", name -> name.equals("first") ? original : LIVE_JOB))
+                .containsExactly(restoredTuesday);
     }
 
     @Test
@@ -57,30 +60,82 @@ final class SavepointRegistryTest {
 
     @Test
     void listsSavepointOfDeletedJobWhoseExportWasImportedUnderOtherName() {
-        var state = new ClusterState();
-        state.applyCommand(new Command("", 0, new Change.RegisterSavepoint(monday, true)));
-        String importName = ImportNames.toImportName("second");
-        state.applyCommand(new Command(importName, 0, new Change.CreateJob("imported", LIVE_JOB.placement())));
-        var finish = new Change.FinishImport(
-                false,
-                StateCatalog.EMPTY,
-                List.of(),
-                new long[1],
-                null,
-                Map.of(),
-                0,
-                null,
-                List.of(),
-                List.of(),
-                ImportOrigin.fromInstance("a"),
-                null);
-        state.applyCommand(new Command(
-                importName, Objects.requireNonNull(state.findJob(importName)).revision(), finish));
+        registerSavepoint(monday);
+        importJob("second", "imported", "a");
 
+        assertThat(listErasedLocations("second")).containsExactly(monday);
+    }
+
+    @Test
+    void listsSavepointOfDeletedJobButNotOfLaterJobWithItsName() {
+        registerSavepoint(monday);
+        importJob("second", "imported", "a");
+        createJob("first", "unrelated");
+        registerSavepoint(createLocation("first", "/later", "unrelated"));
+
+        assertThat(listErasedLocations("second")).containsExactly(monday);
+    }
+
+    @Test
+    void listsSavepointOfFormerNameWhoseLastInstanceHadNone() {
+        registerSavepoint(monday);
+        createJob("first", "restarted");
+        applyChange("first", new Change.DeleteJob());
+        importJob("second", "imported", "restarted");
+
+        assertThat(listErasedLocations("second")).containsExactly(monday);
+    }
+
+    @Test
+    void listsNoSavepointOfRestoredJobForShadowOfItsPredecessor() {
+        createJob("first", "a");
+        registerSavepoint(monday);
+        importJob("first", "abandoned", "a");
+        registerSavepoint(createLocation("first", "/abandoned", "abandoned"));
+        importJob("first", "current", "a");
+        importJob("second", "shadow", "a");
+
+        assertThat(listErasedLocations("second")).isEmpty();
+    }
+
+    private List<SavepointLocation> listErasedLocations(String jobName) {
         ClusterState reloaded = ClusterState.fromBytes(state.toBytes());
+        return reloaded.getSavepoints().listErasedLocations(jobName, reloaded::findJob);
+    }
 
-        assertThat(reloaded.getSavepoints().listErasedLocations("second", reloaded::findJob))
-                .containsExactly(monday);
+    private void registerSavepoint(SavepointLocation location) {
+        var command = new Command("", state.getSavepoints().revision(), new Change.RegisterSavepoint(location, true));
+        assertThat(state.applyCommand(command)).isTrue();
+    }
+
+    private void createJob(String jobName, String instanceId) {
+        applyChange(jobName, new Change.CreateJob(instanceId, LIVE_JOB.placement()));
+    }
+
+    private void importJob(String jobName, String instanceId, String parentInstanceId) {
+        String importName = ImportNames.toImportName(jobName);
+        createJob(importName, instanceId);
+        applyChange(
+                importName,
+                new Change.FinishImport(
+                        true,
+                        StateCatalog.EMPTY,
+                        List.of(),
+                        new long[1],
+                        null,
+                        Map.of(),
+                        0,
+                        null,
+                        List.of(),
+                        List.of(),
+                        ImportOrigin.fromInstance(parentInstanceId),
+                        null));
+    }
+
+    private void applyChange(String jobName, Change change) {
+        JobRecord job = state.findJob(jobName);
+        assertThat(state.applyCommand(new Command(jobName, job == null ? 0 : job.revision(), change)))
+                .isTrue();
     }
 
     private static SavepointLocation createLocation(String jobName, String path, String instanceId) {
