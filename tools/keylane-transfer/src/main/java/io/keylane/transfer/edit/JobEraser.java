@@ -4,6 +4,7 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.PageReader;
@@ -69,9 +70,10 @@ final class JobEraser {
                 keys.targets().stream().anyMatch(target -> !target.mapState().isEmpty());
     }
 
-    /** Starts the search at {@code checkpoint}. */
-    Result eraseKeys(PinnedCheckpoint checkpoint, Consumer<String> output) throws IOException {
-        var deletions = new ErasureRequest.Deletions(checkpoint.jobInstanceId(), new TreeMap<>());
+    /** Starts the search at {@code checkpoint}. {@code savedCheckpoints} are those of the job instance's existing savepoints. */
+    Result eraseKeys(PinnedCheckpoint checkpoint, Set<CheckpointId> savedCheckpoints, Consumer<String> output)
+            throws IOException {
+        var deletions = new ErasureRequest.Deletions(checkpoint.jobInstanceId(), new TreeMap<>(), savedCheckpoints);
         runRound(checkpoint, 0);
         for (int startIndex = 0; startIndex < keyCount; ) {
             if (startIndex > 0) {

@@ -11,6 +11,7 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
@@ -28,15 +29,18 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Erases keys from a job's state and its savepoints, and has the coordinators purge the storage nodes' files. */
 public final class StateEraser {
@@ -98,7 +102,7 @@ public final class StateEraser {
         StateCatalog catalog = checkNames(request, checkpoint.catalog());
         List<byte[]> keys = request.serializeKeys(catalog);
         ErasedKeys erasedKeys = request.hashKeys(catalog, new SecureRandom().nextLong());
-        Set<SavepointAddress> namedSavepoints = checkSavepoints(request, savepoints);
+        Map<SavepointAddress, SavepointManifest> namedSavepoints = checkSavepoints(request, savepoints);
         if (hasUnfinishedImport()) {
             throw new StartupException(
                     ("Nothing was erased: an unfinished import or restore of job='%s' may hold the keys too."
@@ -112,7 +116,8 @@ public final class StateEraser {
             return;
         }
         var jobEraser = new JobEraser(client, jobName, checkpoint.jobId(), erasedKeys, keys, purgeTimeout);
-        JobEraser.Result result = jobEraser.eraseKeys(checkpoint, output);
+        JobEraser.Result result = jobEraser.eraseKeys(
+                checkpoint, listSavedCheckpoints(checkpoint.jobInstanceId(), namedSavepoints.values()), output);
         client.addErasure(
                 request.erasureId(),
                 jobName,
@@ -124,7 +129,7 @@ public final class StateEraser {
                 client,
                 jobName,
                 request.withDeletions(result.deletions()),
-                namedSavepoints,
+                namedSavepoints.keySet(),
                 savepointAccess,
                 isFromOtherPath,
                 purgeTimeout);
@@ -184,16 +189,29 @@ public final class StateEraser {
         return catalog;
     }
 
-    /** Returns the canonical addresses. */
-    private Set<SavepointAddress> checkSavepoints(ErasureRequest request, List<SavepointAddress> savepoints)
-            throws IOException {
-        Set<SavepointAddress> addresses = new LinkedHashSet<>();
+    /** Returns the manifests by their canonical addresses. */
+    private Map<SavepointAddress, SavepointManifest> checkSavepoints(
+            ErasureRequest request, List<SavepointAddress> savepoints) throws IOException {
+        Map<SavepointAddress, SavepointManifest> manifests = new LinkedHashMap<>();
         for (SavepointAddress savepoint : savepoints) {
             SavepointStorage storage = savepoint.openStorage(savepointAccess);
-            request.hashKeys(SavepointManifest.readManifest(storage).catalog(), 0);
-            addresses.add(storage.getCanonicalAddress());
+            SavepointManifest manifest = SavepointManifest.readManifest(storage);
+            request.hashKeys(manifest.catalog(), 0);
+            manifests.put(storage.getCanonicalAddress(), manifest);
         }
-        return addresses;
+        return manifests;
+    }
+
+    /** Returns the checkpoints of {@code instanceId} that the listed savepoints and {@code namedManifests} have. */
+    private Set<CheckpointId> listSavedCheckpoints(String instanceId, Collection<SavepointManifest> namedManifests) {
+        return Stream.concat(
+                        client.listSavepoints(jobName).stream()
+                                .filter(location -> location.jobInstanceId().equals(instanceId))
+                                .map(SavepointLocation::checkpoint),
+                        namedManifests.stream()
+                                .filter(manifest -> manifest.jobInstanceId().equals(instanceId))
+                                .map(SavepointManifest::checkpoint))
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether {@code start} had unfinished backfills that have now finished. */

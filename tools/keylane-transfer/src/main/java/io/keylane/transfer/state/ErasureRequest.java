@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -27,12 +28,25 @@ public record ErasureRequest(
         List<String> mapNames,
         Function<ValueJson<?>, List<byte[]>> keySerializer,
         Deletions deletions) {
-    /** @param keyCountsByCommit how many of the first keys were deleted through each commit */
-    public record Deletions(String jobInstanceId, NavigableMap<CheckpointId, Integer> keyCountsByCommit) {
+    /**
+     * @param keyCountsByCommit how many of the first keys were deleted through each commit
+     * @param earlierCheckpoints those of the savepoints that existed before the first deletion. They can be higher than the commits, since a
+     *     copy of a cluster continues the same job instance.
+     */
+    public record Deletions(
+            String jobInstanceId,
+            NavigableMap<CheckpointId, Integer> keyCountsByCommit,
+            Set<CheckpointId> earlierCheckpoints) {
+        public Deletions(String jobInstanceId, NavigableMap<CheckpointId, Integer> keyCountsByCommit) {
+            this(jobInstanceId, keyCountsByCommit, Set.of());
+        }
+
         /** Returns how many of the first keys have only later state in a savepoint of {@code checkpoint}. */
         public int countDeletedKeys(String savedInstanceId, CheckpointId checkpoint) {
             Map.Entry<CheckpointId, Integer> commit = keyCountsByCommit.floorEntry(checkpoint);
-            return commit != null && savedInstanceId.equals(jobInstanceId) ? commit.getValue() : 0;
+            return commit != null && savedInstanceId.equals(jobInstanceId) && !earlierCheckpoints.contains(checkpoint)
+                    ? commit.getValue()
+                    : 0;
         }
     }
 
