@@ -1,10 +1,12 @@
 package io.keylane.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.ErasureStatus;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.launcher.local.LocalCluster;
@@ -15,6 +17,7 @@ import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.format.Compression;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.stateclient.ClientSettings;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.editor.StateEditor;
 import io.keylane.transfer.session.ToolSession;
 import java.io.File;
@@ -72,13 +75,10 @@ class StoredStateIT extends AccountClusterFixture {
 
     @Test
     void keepsSavepointOfOriginalDuringErasureInCopy() throws Exception {
-        Path savepoint = directory.resolveSibling("savepoint");
-        startCluster(RECORD_COUNT);
-        waitForOffset(RECORD_COUNT);
-        runCommand("savepoint create", savepoint).requireSuccess();
+        Path savepoint = startAndCreateSavepoint();
         runCommand("cluster stop").requireSuccess();
         Path original = directory;
-        switchToCopy();
+        switchToDirectory(copyDirectory());
         Files.move(original, original.resolveSibling("moved"));
         startCluster(RECORD_COUNT);
 
@@ -106,11 +106,28 @@ class StoredStateIT extends AccountClusterFixture {
     }
 
     @Test
-    void restoresNeitherKeyNorMapKeyOfDeferredErasure() throws Exception {
+    void erasesFromSavepointThatOriginalHasWrittenAfterCopy() throws Exception {
         Path savepoint = directory.resolveSibling("savepoint");
         startCluster(RECORD_COUNT);
         waitForOffset(RECORD_COUNT);
+        runCommand("cluster stop").requireSuccess();
+        Path copy = copyDirectory();
+        startCluster(2 * RECORD_COUNT);
+        waitForOffset(2 * RECORD_COUNT);
         runCommand("savepoint create", savepoint).requireSuccess();
+        runCommand("cluster stop").requireSuccess();
+        switchToDirectory(copy);
+        assertThat(findFilesWithText(savepoint, KEY)).isNotEmpty();
+
+        runCommand("state erase", "--savepoint", savepoint, AccountJob.OPERATOR, KEY)
+                .requireSuccess();
+
+        assertThat(findFilesWithText(savepoint, KEY)).isEmpty();
+    }
+
+    @Test
+    void restoresNeitherKeyNorMapKeyOfDeferredErasure() throws Exception {
+        Path savepoint = startAndCreateSavepoint();
         Set<String> otherEntries = new HashSet<>(exportEntries());
         assertThat(otherEntries.removeIf(line -> line.contains(KEY))).isTrue();
         assertThat(otherEntries.removeIf(line -> line.contains("\"map_key\":2")))
@@ -136,15 +153,68 @@ class StoredStateIT extends AccountClusterFixture {
         assertThat(runCommand("status").output()).contains("last byte gone");
     }
 
-    private void switchToCopy() throws IOException {
+    @Test
+    void completesErasureOfRestoreWithRewriteOfItsSavepoint() throws Exception {
+        Path savepoint = startAndCreateSavepoint();
+        runCommand("state erase --no-wait", AccountJob.OPERATOR, KEY).requireSuccess();
+        runCommand("savepoint restore --replace", savepoint).requireSuccess();
+        var client = cluster.createClient(null);
+        Keylane.waitUntil("only the savepoint has the key", () -> client.getStatus().erasures().stream()
+                .allMatch(erasure -> erasure.waitReason().endsWith("/savepoint")));
+
+        runCommand("state erase", AccountJob.OPERATOR, AccountJob.selectKey(3)).requireSuccess();
+
+        assertThat(findFilesWithText(savepoint, KEY)).isEmpty();
+        assertThat(waitForErasures()).hasSize(3).allMatch(erasure -> erasure.completionEpochMillis() != null);
+    }
+
+    @KnownIssue("operator2-3: the coordinators cannot compare the keys of two erasures.")
+    @Test
+    void failsToCompleteFailedErasureWithItsRepetition() throws Exception {
+        Path savepoint = startAndCreateSavepoint();
+        Path unmounted = Files.move(savepoint, savepoint.resolveSibling("unmounted"));
+        runCommand("state erase", AccountJob.OPERATOR, KEY).requireFailure("no such directory");
+        Files.move(unmounted, savepoint);
+
+        runCommand("state erase", AccountJob.OPERATOR, KEY).requireSuccess();
+
+        assertThat(findFilesWithText(savepoint, KEY)).isEmpty();
+        List<ErasureStatus> erasures = waitForErasures();
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(erasures).allMatch(erasure -> erasure.completionEpochMillis() != null));
+    }
+
+    /** Returns all erasures once the last one is complete. The coordinators complete them in the order of their rewrites. */
+    private List<ErasureStatus> waitForErasures() {
+        var client = cluster.createClient(null);
+        Keylane.waitUntil("the last erasure is complete", () -> {
+            List<ErasureStatus> erasures = client.getStatus().erasures();
+            return erasures.get(erasures.size() - 1).completionEpochMillis() != null;
+        });
+        return client.getStatus().erasures();
+    }
+
+    private Path startAndCreateSavepoint() {
+        Path savepoint = directory.resolveSibling("savepoint");
+        startCluster(RECORD_COUNT);
+        waitForOffset(RECORD_COUNT);
+        runCommand("savepoint create", savepoint).requireSuccess();
+        return savepoint;
+    }
+
+    private Path copyDirectory() throws IOException {
         Path copy = directory.resolveSibling("copy");
         try (var paths = Files.walk(directory)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, copy.resolve(directory.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
             }
         }
-        directory = copy;
-        cluster = new LocalCluster(Installation.getCurrent(), copy);
+        return copy;
+    }
+
+    private void switchToDirectory(Path newDirectory) {
+        directory = newDirectory;
+        cluster = new LocalCluster(Installation.getCurrent(), newDirectory);
     }
 
     private void failImportOfMissingJob(String header) throws IOException {

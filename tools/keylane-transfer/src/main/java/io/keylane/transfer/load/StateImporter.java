@@ -5,6 +5,7 @@ import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.coordinator.admin.ErasureIds;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
@@ -194,7 +195,11 @@ public final class StateImporter {
         }
         if (lastDeletion != null) {
             client.addErasure(
-                    UUID.randomUUID().toString(), jobName, session.grant().jobId(), lastDeletion, new int[0]);
+                    ErasureIds.createRepetitionId(source.findLastErasureId(), UUID.randomUUID()),
+                    jobName,
+                    session.grant().jobId(),
+                    lastDeletion,
+                    new int[0]);
         }
     }
 

@@ -39,6 +39,11 @@ public interface StateSource extends Closeable {
         return List.of();
     }
 
+    /** Returns the id of the last erasure that has added to {@link #listErasedKeys}, or "". */
+    default String findLastErasureId() throws IOException {
+        return "";
+    }
+
     /** Loads the remaining state, and returns when a quorum has all of it. */
     void loadState(ImportSession session) throws IOException;
 }

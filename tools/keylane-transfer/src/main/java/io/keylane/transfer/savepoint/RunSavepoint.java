@@ -78,18 +78,28 @@ final class RunSavepoint implements Savepoint {
         Futures.runTasks(tasks, source.storage().getReaderCount());
     }
 
+    @Override
+    public List<ErasedKeys> listErasedKeys() throws IOException {
+        return readPendingErasures().keys();
+    }
+
+    @Override
+    public String findLastErasureId() throws IOException {
+        List<String> erasureIds = readPendingErasures().erasureIds();
+        return erasureIds.isEmpty() ? "" : erasureIds.get(erasureIds.size() - 1);
+    }
+
     /**
      * Not every storage has locks, so an erasure may have changed the manifest since it was opened. A later erasure in the restoring cluster
      * finds the unfinished restore.
      */
-    @Override
-    public List<ErasedKeys> listErasedKeys() throws IOException {
+    private PendingErasures readPendingErasures() throws IOException {
         SavepointManifest current = manifestReader.readManifest();
         if (!runs.equals(current.runs())) {
             throw new StartupException(
                     "Another command has rewritten %s meanwhile: repeat this one".formatted(source.storage()));
         }
-        return PendingErasures.readErasures(source.storage(), current).keys();
+        return PendingErasures.readErasures(source.storage(), current);
     }
 
     @Override

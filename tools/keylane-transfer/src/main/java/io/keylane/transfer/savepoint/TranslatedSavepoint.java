@@ -28,6 +28,11 @@ record TranslatedSavepoint(Savepoint savepoint, SavepointManifest manifest) impl
     }
 
     @Override
+    public String findLastErasureId() throws IOException {
+        return savepoint.findLastErasureId();
+    }
+
+    @Override
     public void loadState(ImportSession session) throws IOException {
         savepoint.loadState(session);
     }

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader.edit;
 
+import io.keylane.coordinator.admin.ErasureIds;
 import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.ErasureScope.Holder;
 import io.keylane.coordinator.admin.ErasureStatus;
@@ -93,11 +94,14 @@ public final class ErasureScheduler {
         return false;
     }
 
-    /** Records that {@code savepoint} has no byte of the erasure. The caller asks again until it returns true. */
+    /** Records that {@code savepoint} has no byte of the erasure, nor of its repetitions. The caller asks again until it returns true. */
     public boolean tryRecordRewrite(String erasureId, SavepointLocation savepoint) {
-        StoredErasure erasure =
-                context.state.getErasures().findErasure(erasureId).orElse(null);
-        if (erasure == null || !containsSavepoint(erasure.savepoints(), savepoint)) {
+        StoredErasure erasure = context.state.getErasures().erasures().stream()
+                .filter(stored -> ErasureIds.isSameOrRepetition(stored.erasureId(), erasureId)
+                        && containsSavepoint(stored.savepoints(), savepoint))
+                .findFirst()
+                .orElse(null);
+        if (erasure == null) {
             return true;
         }
         proposeErasure(erasure.withProgress(
