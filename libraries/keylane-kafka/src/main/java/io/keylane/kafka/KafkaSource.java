@@ -68,6 +68,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     private volatile int startPartitionCount;
     private volatile String boundaryFailure = "";
     private volatile boolean hasStartSearchFailed;
+    private volatile boolean hasWarnedOfMissingEnds;
 
     private KafkaSource(Builder builder) {
         properties = builder.cluster.getProperties();
@@ -85,6 +86,25 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
+        // A new job must not omit a partition without an end offset, even if a wrapper drops its range.
+        return discoverStarts().stream()
+                .map(start -> lacksEndOffset(start.partition()) ? withholdStartOffset(start) : start)
+                .toList();
+    }
+
+    private PartitionOffset withholdStartOffset(PartitionOffset start) {
+        if (!hasWarnedOfMissingEnds) {
+            hasWarnedOfMissingEnds = true;
+            LOGGER.warn(
+                    "endOffsets={} lacks partition={} of topic '{}', so no new job can start",
+                    endOffsets,
+                    start.partition(),
+                    topic);
+        }
+        return new PartitionOffset(start.partition(), start.identity(), PartitionOffset.UNKNOWN_OFFSET, 0, start.range());
+    }
+
+    private List<PartitionOffset> discoverStarts() {
         List<PartitionOffset> partitions =
                 getClients().runRequests("read topic '%s'".formatted(topic), this::findStartOffsets);
         checkPartitionsExist("startOffsets", startOffsets, partitions.size());
@@ -243,7 +263,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     /** Returns why the input of a new job may include an addition without a boundary, or null. */
     private @Nullable String findUnplannedAddition() {
         List<PartitionOffset> starts =
-                formerPartitionCounts != null || hasStartSearchFailed ? listPartitions() : discoverPartitions();
+                formerPartitionCounts != null || hasStartSearchFailed ? listPartitions() : discoverStarts();
         if (formerPartitionCounts != null) {
             if (formerPartitionCounts.stream().anyMatch(count -> count >= starts.size())) {
                 throw new ConnectorException("formerPartitionCounts=%s must be below partitionCount=%d of topic '%s'"
@@ -281,8 +301,14 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                         description.id().toString(),
                         PartitionOffset.UNKNOWN_OFFSET,
                         0,
-                        new OffsetRange(PartitionOffset.UNKNOWN_OFFSET, getEndOffset(index))))
+                        new OffsetRange(
+                                PartitionOffset.UNKNOWN_OFFSET,
+                                lacksEndOffset(index) ? OffsetRange.UNDECLARED_END : getEndOffset(index))))
                 .toList();
+    }
+
+    private boolean lacksEndOffset(int partition) {
+        return endOffsets != null && !endOffsets.containsKey(partition);
     }
 
     private long getEndOffset(int partition) {
@@ -304,9 +330,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                         0,
                         new OffsetRange(
                                 startOffsets.getOrDefault(index, oldestOffsets.get(index)),
-                                endOffsets == null || endOffsets.containsKey(index)
-                                        ? getEndOffset(index)
-                                        : OffsetRange.UNDECLARED_END)))
+                                partitions.get(index).getEndOffset())))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import io.keylane.api.connector.HybridSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.OffsetRange;
@@ -78,6 +79,27 @@ class BoundedTopicTest extends BrokerFixture {
     }
 
     @Test
+    void marksPartitionWithoutEndOffsetInHybridSource() {
+        KafkaSource live = KafkaSource.builder(cluster, topic).endAtOffsets(Map.of(0, 2L, 1, 0L)).build();
+
+        var hybrid = HybridSource.create(HybridSource.createFinishedHistory(0), live, List.of(0L, 0L, 0L));
+
+        assertThat(hybrid.discoverPartitions())
+                .map(PartitionOffset::getEndOffset)
+                .containsExactly(2L, 0L, OffsetRange.UNDECLARED_END);
+    }
+
+    /** A wrapper that was written for release 0.4.0 can drop the range, but keeps the offset. */
+    @Test
+    void givesNewJobNoStartInPartitionWithoutEndOffset() {
+        source = KafkaSource.builder(cluster, topic).endAtOffsets(Map.of(0, 2L, 1, 0L)).build();
+
+        assertThat(source.discoverPartitions())
+                .map(PartitionOffset::offset)
+                .containsExactly(0L, 0L, PartitionOffset.UNKNOWN_OFFSET);
+    }
+
+    @Test
     void startsAfterAddition() throws Exception {
         broker.setPartitionCount(topic, 4);
         while (source.listPartitions().size() < 4) {
@@ -89,7 +111,11 @@ class BoundedTopicTest extends BrokerFixture {
         assertThat(partitions)
                 .map(PartitionOffset::getEndOffset)
                 .containsExactly(2L, 5L, 6L, OffsetRange.UNDECLARED_END);
-        try (var reader = new TestReader(source, partitions)) {
+        // An existing job reads an added partition from offset 0.
+        List<PartitionOffset> starts = partitions.stream()
+                .map(found -> new PartitionOffset(found.partition(), found.identity(), 0))
+                .toList();
+        try (var reader = new TestReader(source, starts)) {
             readToEnd(reader, 4);
 
             assertThat(reader.records).hasSize(13);

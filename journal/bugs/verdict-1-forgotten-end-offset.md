@@ -1,0 +1,20 @@
+# verdict-1: a wrapped bounded topic silently omitted a partition that its end offsets forgot
+
+**Found by** a model, as second reader of the refusal that the fix of [endpoints-7](endpoints-7-bounded-source.md) moved from `KafkaSource` to the coordinators. It was read in the code and shown in unit tests, not on real processes.
+
+**Symptom.** `endAtOffsets` must name each partition. In two cases a job finished without an error, and without a record of the partition that it lacked:
+
+1. The topic is the live source of a `HybridSource`. By its code, 0.4.0 has this too.
+2. The job's own wrapper creates each `PartitionOffset` anew, with the constructors of 0.4.0, which have no range. The fix of endpoints-7 caused this.
+
+**Cause.** Only the ranges of `discoverPartitions` had `UNDECLARED_END`. A hybrid source calls `listPartitions`, which gave such a partition the end 0, as if the job had omitted it on purpose.
+
+**Fix.** Both methods report `UNDECLARED_END`. The partition also has no start offset, which any wrapper keeps: a new job then waits, and the worker's log names the partition. An existing job needs no start offset.
+
+**Limit.** Behind a wrapper that drops ranges, a later version that forgets a partition ends it at its stored offset. The source cannot tell that from a partition that was added while the version ran, and the coordinators see no end offsets at all. The upgrade steps ask wrappers to keep the range.
+
+**Wrong guess.** A first version passed the unknown offset to the sampler of moved keys too. By the code, a restarted worker could then report other boundaries for a hybrid source than its peers.
+
+**Tests.** `BoundedTopicTest.marksPartitionWithoutEndOffsetInHybridSource` and `givesNewJobNoStartInPartitionWithoutEndOffset` failed before the fix. `startsAfterAddition` now opens its reader at offset 0, as the coordinators do.
+
+**Cost.** A worker that starts after an addition to a bounded topic logs one warning, and repeats its lookup of start offsets at the discovery interval.
