@@ -10,4 +10,7 @@
 
 **Test.** `TaskPropertyTest.matchesSynchronousInterpreterWithSlowKey` runs the four seeds, and only it accepts a rollback. A first version accepted one in every seed, and had no total limit; a review restored both checks. `BackpressureScenarioTest.doesNotRollBackForLateTimersOfOneRecord` fails if timers count.
 
-**Later seeds.** 424 and 679 failed like 991093, because the harness lacked input windows. From seed 300 on, it now runs the worker's `InputWindows` and `OutputCredits`, and accepts no rollback. The two seeds also run without windows, in the test for slow keys.
+**Later seeds.** 424 and 679 failed like 991093, because the harness lacked input windows. From seed 300 on, it now runs the worker's `InputWindows` and `OutputCredits`, and accepts no rollback. The two seeds also run without windows, in `needsNoRollbackWithInputWindows`.
+
+**Second reader.** Another model found the change as strict. Seeds 0 to 299 keep their harness and accept no rollback. `412490c8` made map ranges a variant, so the two seeds need that variant for their original programs:
+without windows each still rolls back once, and with them neither does. The harness delivers grants at once, unlike a network; `BackpressureScenarioTest` covers real workers, and has the remaining rollback as known-16.

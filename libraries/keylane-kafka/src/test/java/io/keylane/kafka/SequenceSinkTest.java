@@ -111,6 +111,41 @@ class SequenceSinkTest extends BrokerFixture {
         }
     }
 
+    /** A restarted broker remembers only the last batch of a producer, so it does not recognize the others as duplicates. */
+    @Test
+    void writesPipelinedBatchesOnceWhenBrokerRestartsBeforeItsResponses() throws Exception {
+        sink = TestOutput.openSink(
+                createClusterBuilder(broker.getProxy().getAddress())
+                        .setProperty("batch.size", "100")
+                        .setProperty("client.id", "pipelined")
+                        .build(),
+                topic);
+        String[] values = IntStream.range(0, 20).mapToObj("%0100d"::formatted).toArray(String[]::new);
+        try (StreamWriter writer = startAttempt()) {
+            publishValues(writer, 1, values[0]);
+            var release = new CompletableFuture<Void>();
+            broker.getProxy().setResponseEditor("pipelined", response -> {
+                if (response.apiKey() == ApiKeys.PRODUCE) {
+                    release.join();
+                }
+            });
+            var publication = CompletableFuture.runAsync(
+                    () -> publishValues(writer, 2, Arrays.copyOfRange(values, 1, values.length)));
+            try (var reader = new TestReader(source, source.discoverPartitions())) {
+                // Each batch has one record.
+                reader.pollUntil(() -> reader.records.size() > 3);
+                broker.stopServer();
+                broker.startServer();
+                broker.getProxy().redirectConnections(broker.getProxy());
+            } finally {
+                broker.getProxy().setResponseEditor("pipelined", null);
+                release.complete(null);
+            }
+            publication.get();
+            assertVisibleOutput(writer, values);
+        }
+    }
+
     @Test
     void reportsNoLossWhenTopicIsRecreatedDuringLookup() throws Exception {
         try (StreamWriter writer = startAttempt()) {

@@ -27,6 +27,10 @@ final class UnpublishedEpochTest {
         long startEpoch = blockOutputBeyondLimit();
         long blockedEpoch = getCompletedEpoch();
         assertThat(blockedEpoch - startEpoch).isBetween(4150L, 4200L);
+        // Epoch n beyond the limit waits n times 10 ms, so 1,000 s in all admit about 400 of them.
+        cluster.runForMillis(760_000);
+        blockedEpoch = getCompletedEpoch();
+        assertThat(blockedEpoch - startEpoch).isBetween(4450L, 4520L);
 
         workers.forEach(worker -> worker.isPublishing = true);
         cluster.runForMillis(2000);

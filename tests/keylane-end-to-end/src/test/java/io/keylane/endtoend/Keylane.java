@@ -35,9 +35,11 @@ final class Keylane {
         /** Requires a failure with a short message that contains {@code expectedTexts}. */
         void requireFailure(String... expectedTexts) {
             assertThat(exitCode).as("exit code; output:%n%s%s", output, errors).isNotZero();
-            assertThat(errors).contains(expectedTexts).doesNotContain("\tat ");
-            assertThat(errors.lines().filter(line -> !line.matches(PROGRESS_PATTERN)))
-                    .hasSizeLessThanOrEqualTo(3);
+            assertThat(errors).doesNotContain("\tat ");
+            List<String> messageLines =
+                    errors.lines().filter(line -> !line.matches(PROGRESS_PATTERN)).toList();
+            assertThat(String.join("\n", messageLines)).as("errors:%n%s", errors).contains(expectedTexts);
+            assertThat(messageLines).hasSizeLessThanOrEqualTo(3);
         }
 
         JsonNode parseJson() {

@@ -96,19 +96,28 @@ class ReleasedDataIT extends ReleasedDataFixture {
         Files.copy(fixtureDirectory.resolve("files/notes.jsonl"), workingDirectory.resolve("notes.jsonl"));
         selectCluster("new");
 
-        List<Object> options = new ArrayList<>(
-                List.of(option, fixtureDirectory.resolve("files").resolve(fileName)));
+        Path input = fixtureDirectory.resolve("files").resolve(fileName);
+        List<Object> options = new ArrayList<>(List.of(option, input));
         if (option.equals("--import") && List.of("0.1.0", "0.2.0").contains(release)) {
             tryStartJob(options, "files", END_OFFSET)
                     .requireFailure("'batches/windows'", "'ledger/protobuf'", "--unchanged-job");
             options.add("--unchanged-job");
         }
 
+        List<String> inputFiles = describeFiles(input);
+
         startJob(options, "files", END_OFFSET);
 
+        assertThat(describeFiles(input)).as("the input may be read-only").isEqualTo(inputFiles);
         List<String> expectedOutput = new ArrayList<>(readExpectedOutput());
         expectedOutput.removeAll(readOutputBeforeSavepoint());
         checkOutputAndState(this::readFileOutput, expectedOutput);
+    }
+
+    private static List<String> describeFiles(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            return paths.sorted().map(path -> path + " " + path.toFile().lastModified()).toList();
+        }
     }
 
     private void startJob(List<?> options, Object... jobArguments) {
@@ -144,15 +153,16 @@ class ReleasedDataIT extends ReleasedDataFixture {
 
     /**
      * A session's timer moves to the session's end only when it becomes due, so its time depends on when watermarks
-     * arrive. It is one gap after one of its key's records, and above the final watermark. Since release 0.4.0, its
-     * tag is the session's start.
+     * arrive. It is one gap after one of its key's records, and above the final watermark. Its tag is the session's
+     * start, or empty if a release before 0.4.0 has set it.
      */
-    private static void checkSessionTimers(String export) {
+    private void checkSessionTimers(String export) {
         long watermark = FixtureJob.getEventTime(END_OFFSET - 1) - 1;
         List<String> pendingTimers = LongStream.range(0, END_OFFSET)
                 .filter(number -> getSessionEnd(number) > watermark)
                 .boxed()
                 .flatMap(number -> Stream.of("", "@" + findSessionStart(number))
+                        .filter(tag -> !tag.isEmpty() || (number < COMMITTED_OFFSET && !release.equals("0.4.0")))
                         .map(tag -> "{\"operator\":\"sessions\",\"key\":\"%s\",\"timer\":%d,\"tag\":\"%s\"}"
                                 .formatted(FixtureJob.selectKey(number), getSessionEnd(number), tag)))
                 .toList();

@@ -88,6 +88,28 @@ class ElasticScenarioTest extends Scenario {
         }
     }
 
+    /** Each request advances the simulation, so the history grows between the pages. */
+    @Test
+    void omitsAndRepeatsNoCheckpointWhileHistoryGrowsBetweenPages() {
+        stallFirstWorker();
+        runUntilNextCheckpoint();
+        List<CheckpointSummary> history = listCheckpoints(null);
+        List<CheckpointSummary> laterHistory = history;
+
+        for (int index = 0; index < history.size(); index++) {
+            runWithInput(Duration.ofMillis(20));
+            int earlierSize = laterHistory.size();
+            List<CheckpointSummary> page =
+                    listCheckpoints(HistoryPosition.parseIdentifier(history.get(index).identifier()));
+            laterHistory = listCheckpoints(null);
+
+            assertThat(index + 1 + page.size()).isBetween(earlierSize, laterHistory.size());
+            assertThat(page).isEqualTo(laterHistory.subList(index + 1, index + 1 + page.size()));
+        }
+
+        assertThat(laterHistory).hasSizeGreaterThan(history.size()).containsSequence(history);
+    }
+
     @Test
     void namesListedCheckpointInEachLookupWhileWorkerIsPaused() {
         var reader = new LookupReader(cluster);

@@ -41,24 +41,27 @@ class SlowMachinesScenarioTest {
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
     }
 
-    /** With aligned epochs, all threads are busy with the held records once the pause has ended. */
-    @ParameterizedTest(name = "mode={0}")
-    @CsvSource({"ALIGNED, 1", "ELASTIC, 2"})
-    void pausesNoSenderWhileOneWorkerIsPausedForOneSecond(CheckpointMode mode, int observedSeconds) {
+    /**
+     * With aligned epochs, each thread runs its held records once the pause has ended. That may delay its own partition by their CPU
+     * time, which is {@code maxCatchUpPercent} of the pause. The failure timeout of 1.5 s ends a longer pause.
+     */
+    @ParameterizedTest(name = "mode={0}, pauseMillis={1}")
+    @CsvSource({"ALIGNED, 1000, 20", "ALIGNED, 1400, 20", "ELASTIC, 1000, 0", "ELASTIC, 1400, 0"})
+    void pausesNoSenderWhileOneWorkerIsPaused(CheckpointMode mode, int pauseMillis, int maxCatchUpPercent) {
         int workerCount = 8;
         int partitionRate = 4000;
+        long maxUnreadCount = partitionRate / 20;
         var cluster = new SlowMachinesCluster(1, mode, workerCount, 2, workerCount * partitionRate);
         cluster.runWithInput(Duration.ofSeconds(3), () -> {});
+        Duration pause = Duration.ofMillis(pauseMillis);
 
-        cluster.workers.get(0).scheduleStall(0, ONE_SECOND.toNanos());
-        var unreadCounts = new LongSummaryStatistics();
-        cluster.runWithInput(Duration.ofSeconds(observedSeconds), () -> {
-            for (int partition = 1; partition < workerCount; partition++) {
-                unreadCounts.accept(cluster.input.countUnreadOffsets(partition));
-            }
-        });
+        cluster.workers.get(0).scheduleStall(0, pause.toNanos());
 
-        assertThat(unreadCounts.getMax()).as("unread records of another worker").isLessThan(partitionRate / 20);
+        assertThat(measureUnreadCountOfOthers(cluster, pause)).as("during the pause").isLessThan(maxUnreadCount);
+        assertThat(measureUnreadCountOfOthers(cluster, pause.multipliedBy(3).dividedBy(10)))
+                .as("while the held records run")
+                .isLessThan(Math.max(maxUnreadCount, partitionRate * pause.toMillis() * maxCatchUpPercent / 100_000));
+        assertThat(measureUnreadCountOfOthers(cluster, ONE_SECOND)).as("afterwards").isLessThan(maxUnreadCount);
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
     }
 
@@ -87,16 +90,11 @@ class SlowMachinesScenarioTest {
         var cluster = new SlowMachinesCluster(1, CheckpointMode.ELASTIC, workerCount, 2, workerCount * partitionRate);
         cluster.runWithInput(Duration.ofSeconds(2), () -> {});
         cluster.workers.get(0).setCostFactor(8);
-        var unreadCounts = new LongSummaryStatistics();
 
-        cluster.runWithInput(Duration.ofSeconds(3), () -> {
-            for (int partition = 1; partition < workerCount; partition++) {
-                unreadCounts.accept(cluster.input.countUnreadOffsets(partition));
-            }
-        });
+        long unreadCount = measureUnreadCountOfOthers(cluster, Duration.ofSeconds(3));
 
         assertThat(cluster.input.countUnreadOffsets(0)).isGreaterThan(partitionRate);
-        assertThat(unreadCounts.getMax()).as("unread records of another worker").isLessThan(partitionRate / 10);
+        assertThat(unreadCount).as("unread records of another worker").isLessThan(partitionRate / 10);
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
     }
 
@@ -114,6 +112,17 @@ class SlowMachinesScenarioTest {
 
         assertThat(cluster.getJobRecord().attempt().isContinuation()).isTrue();
         assertThat(uncommittedMillis.getMax()).isLessThan(220);
+    }
+
+    /** Runs for {@code duration}, and returns the highest count of unread records in any partition but the first. */
+    private static long measureUnreadCountOfOthers(SlowMachinesCluster cluster, Duration duration) {
+        var unreadCounts = new LongSummaryStatistics();
+        cluster.runWithInput(duration, () -> {
+            for (int partition = 1; partition < cluster.input.getPartitionCount(); partition++) {
+                unreadCounts.accept(cluster.input.countUnreadOffsets(partition));
+            }
+        });
+        return unreadCounts.getMax();
     }
 
     private static void delayMessages(

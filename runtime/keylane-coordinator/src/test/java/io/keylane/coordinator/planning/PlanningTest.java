@@ -77,7 +77,7 @@ final class PlanningTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1032,12,6", "1080,60,6", "1500,500,50", "1024,4,2", "1100,100,50", "1026,6,6"})
+    @CsvSource({"1032,12,6", "1080,60,6", "1500,500,50", "1024,4,2", "1100,100,50", "1026,6,6", "1024,12,6", "1024,60,6", "1024,500,50", "1025,4,2"})
     void keepsWorkOfSurvivorsAndMovesPartitionsWithTheirKeyGroups(
             int keyGroupCount, int partitionCount, int workerCount) {
         List<SourcePosition> positions = createPositions(partitionCount);
@@ -108,8 +108,16 @@ final class PlanningTest {
         assertSurvivorsKeep(even.keyGroupOwners(), layout.keyGroupOwners());
         assertSurvivorsKeep(even.partitionReaders(), layout.partitionReaders());
         int[] owners = layout.keyGroupOwners();
-        if (partitionCount == workerCount) {
-            // A second partition would double one worker's load.
+        LoadProfile profile = LoadHistory.EMPTY.estimateProfile(keyGroupCount, positions);
+        double[] taskLoads = profile.computeTaskLoads(layout);
+        double meanWorkerLoad = Arrays.stream(taskLoads).sum() / (workerCount - 1);
+        for (int firstTask = 0; firstTask < taskLoads.length; firstTask += 10) {
+            assertThat(Arrays.stream(taskLoads, firstTask, firstTask + 10).sum())
+                    .as("load of the worker with task=%d", firstTask)
+                    .isLessThanOrEqualTo(1.5 * meanWorkerLoad);
+        }
+        if (partitionCount == workerCount || keyGroupCount % partitionCount != 0) {
+            // A second partition would double one worker's load, or no key group belongs to one partition.
             assertBalanced(Arrays.stream(owners), layout.taskCount(), 1);
             return;
         }
@@ -117,8 +125,6 @@ final class PlanningTest {
         assertThat(IntStream.range(0, keyGroupCount))
                 .allMatch(keyGroup -> owners[keyGroup] / 10 == readers[keyGroup % partitionCount] / 10);
         // Apart from adopted partitions, an adopter exceeds its worker's least loaded task by at most one key group.
-        LoadProfile profile = LoadHistory.EMPTY.estimateProfile(keyGroupCount, positions);
-        double[] taskLoads = profile.computeTaskLoads(layout);
         for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
             if (even.keyGroupOwners()[keyGroup] < 10) {
                 int firstTask = owners[keyGroup] / 10 * 10;

@@ -246,10 +246,11 @@ class BucketUpdateTest {
         try (Savepoint savepoint = Savepoint.open(storage)) {
             savepoint.verifyBlocks();
         }
-        assertThat(server.listFiles(RunPool.DIRECTORY_NAME))
-                .filteredOn(
-                        file -> !SharingMarkers.isMarkerName(file.getFileName().toString()))
-                .hasSize(1);
+        List<String> names = server.listFiles(RunPool.DIRECTORY_NAME).stream()
+                .map(file -> file.getFileName().toString())
+                .toList();
+        assertThat(names).filteredOn(name -> !SharingMarkers.isMarkerName(name)).hasSize(1);
+        assertThat(names).filteredOn(SharingMarkers::isMarkerName).hasSizeLessThanOrEqualTo(1);
     }
 
     private SavepointManifest createSavepoint(SavepointBucket storage) throws IOException {
