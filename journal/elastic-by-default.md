@@ -77,7 +77,7 @@ Wrong guess: that reads which storage fences before the assignment arrives wait 
 
 ## The checks before a change of the default
 
-| Check, with `elastic` forced and local recovery, on `4cae9c2a` | Result |
+| Check, with `elastic` forced and local recovery, on `4cae9c2a` ([not on main](README.md#commits-that-are-not-on-main)) | Result |
 |---|---|
 | 25,000 of the required 50,000 new seeds (2000000 to 2024999) | 11 failed. Nine left the job stopped before its replay had ended, which `5dacb870` fixes. Two showed [a session that fires twice](bugs/simulation-session-fires-twice.md), in any mode. All 11 are now tests. |
 | `keylane chaos --tls` for 30 minutes, seed 729783213 | Passed |

@@ -35,7 +35,7 @@ Keylane's output was right in all three, for 1.72 billion events at full size.
 
 ## With paced triggers
 
-One run of `4cae9c2a` (`checkpoint.mode=auto` with local recovery) on 151 machines, with 40 million cards, for 150 s after the first 10. All 362 million events were verified.
+One run of `4cae9c2a` ([not on main](README.md#commits-that-are-not-on-main); `checkpoint.mode=auto` with local recovery) on 151 machines, with 40 million cards, for 150 s after the first 10. All 362 million events were verified.
 
 | | Events/s | p50 | p99 | Median partition's p99 | Events per CPU-second |
 |---|---|---|---|---|---|

@@ -59,7 +59,7 @@ Wrong guess: that a rule which a slow follower has not replicated yet would acti
 
 ## Runs
 
-"Elastic" and "auto" include `worker.local-recovery`. Lookups count keys.
+"Elastic" and "auto" include `worker.local-recovery`. Lookups count keys. `5c7d1b31` and `4cae9c2a` are [not on main](README.md#commits-that-are-not-on-main).
 
 | Seed | Code | Mode | Beside the faults | Records | Lookups | Exports | Attempts | Result |
 |---|---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # A session with allowed lateness emitted the same result twice
 
-**Found by** seeds 2009235 and 2014994 of `LocalRecoverySimulationTest`, 2 of 25,000 at 4cae9c2a. The model was right. Local recovery was not the cause: one task without a fault reproduces it.
+**Found by** seeds 2009235 and 2014994 of `LocalRecoverySimulationTest`, 2 of 25,000 at `4cae9c2a`, which is [not on main](../README.md#commits-that-are-not-on-main). The model was right. Local recovery was not the cause: one task without a fault reproduces it.
 
 **Cause.** A key's watermark reaches a time with its first timer of that time, which the window operators took to be the firing timer. That held while its tag was empty.
 Since 16549852 (after 0.3.0), a session's firing tag is `@START`, which sorts after the cleanup tag of an earlier session. A burst of timers can pause between the two.
