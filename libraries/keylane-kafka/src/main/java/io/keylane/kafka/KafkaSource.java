@@ -101,7 +101,8 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                     start.partition(),
                     topic);
         }
-        return new PartitionOffset(start.partition(), start.identity(), PartitionOffset.UNKNOWN_OFFSET, 0, start.range());
+        return new PartitionOffset(
+                start.partition(), start.identity(), PartitionOffset.UNKNOWN_OFFSET, 0, start.range());
     }
 
     private List<PartitionOffset> discoverStarts() {

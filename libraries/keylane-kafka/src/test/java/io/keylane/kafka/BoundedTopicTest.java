@@ -1,8 +1,8 @@
 package io.keylane.kafka;
 
-import io.keylane.api.connector.HybridSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.connector.HybridSource;
 import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
@@ -80,7 +80,9 @@ class BoundedTopicTest extends BrokerFixture {
 
     @Test
     void marksPartitionWithoutEndOffsetInHybridSource() {
-        KafkaSource live = KafkaSource.builder(cluster, topic).endAtOffsets(Map.of(0, 2L, 1, 0L)).build();
+        KafkaSource live = KafkaSource.builder(cluster, topic)
+                .endAtOffsets(Map.of(0, 2L, 1, 0L))
+                .build();
 
         var hybrid = HybridSource.create(HybridSource.createFinishedHistory(0), live, List.of(0L, 0L, 0L));
 
@@ -92,7 +94,9 @@ class BoundedTopicTest extends BrokerFixture {
     /** A wrapper that was written for release 0.4.0 can drop the range, but keeps the offset. */
     @Test
     void givesNewJobNoStartInPartitionWithoutEndOffset() {
-        source = KafkaSource.builder(cluster, topic).endAtOffsets(Map.of(0, 2L, 1, 0L)).build();
+        source = KafkaSource.builder(cluster, topic)
+                .endAtOffsets(Map.of(0, 2L, 1, 0L))
+                .build();
 
         assertThat(source.discoverPartitions())
                 .map(PartitionOffset::offset)

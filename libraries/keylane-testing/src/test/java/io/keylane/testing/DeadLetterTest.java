@@ -9,6 +9,7 @@ import io.keylane.api.DataStream;
 import io.keylane.api.KeyedStream;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.Either;
 import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.RecordOutcome;
@@ -98,6 +99,27 @@ class DeadLetterTest {
         harness.addPartitionRecords("second", 2, List.of(new Event("a", 0), new Event("a", 1)));
 
         assertThat(harness.getOutput(String.class)).containsExactly("forward 2/1 InvalidRecordException");
+    }
+
+    @Test
+    void holdsEitherInDeadLetterOfTwoInputs() {
+        JobHarness harness = JobHarness.builder(
+                        new GraphJob(graph -> keyEvents(GraphJob.readTimedEvents(graph, "first"))
+                                .connect(keyEvents(GraphJob.readTimedEvents(graph, "second")))
+                                .withDeadLetters(DEAD)
+                                .window(WINDOWS, either -> failAt(either.map(first -> first, second -> second), 1)
+                                        .timeMillis())
+                                .countRecords("count")
+                                .getSideOutput(DEAD)
+                                .writeTo(Placeholders.createSink())))
+                .start();
+
+        harness.addRecords("first", new Event("a", 1));
+        harness.addRecords("second", new Event("b", 1));
+
+        assertThat(harness.getOutput(DeadLetter.class))
+                .map(DeadLetter::input)
+                .containsExactly(new Either.First<>(new Event("a", 1)), new Either.Second<>(new Event("b", 1)));
     }
 
     @ParameterizedTest

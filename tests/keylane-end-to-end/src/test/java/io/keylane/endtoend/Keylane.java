@@ -36,9 +36,12 @@ final class Keylane {
         void requireFailure(String... expectedTexts) {
             assertThat(exitCode).as("exit code; output:%n%s%s", output, errors).isNotZero();
             assertThat(errors).doesNotContain("\tat ");
-            List<String> messageLines =
-                    errors.lines().filter(line -> !line.matches(PROGRESS_PATTERN)).toList();
-            assertThat(String.join("\n", messageLines)).as("errors:%n%s", errors).contains(expectedTexts);
+            List<String> messageLines = errors.lines()
+                    .filter(line -> !line.matches(PROGRESS_PATTERN))
+                    .toList();
+            assertThat(String.join("\n", messageLines))
+                    .as("errors:%n%s", errors)
+                    .contains(expectedTexts);
             assertThat(messageLines).hasSizeLessThanOrEqualTo(3);
         }
 

@@ -116,7 +116,9 @@ class ReleasedDataIT extends ReleasedDataFixture {
 
     private static List<String> describeFiles(Path root) throws IOException {
         try (Stream<Path> paths = Files.walk(root)) {
-            return paths.sorted().map(path -> path + " " + path.toFile().lastModified()).toList();
+            return paths.sorted()
+                    .map(path -> path + " " + path.toFile().lastModified())
+                    .toList();
         }
     }
 

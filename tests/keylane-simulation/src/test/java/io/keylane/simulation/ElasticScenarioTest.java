@@ -99,8 +99,8 @@ class ElasticScenarioTest extends Scenario {
         for (int index = 0; index < history.size(); index++) {
             runWithInput(Duration.ofMillis(20));
             int earlierSize = laterHistory.size();
-            List<CheckpointSummary> page =
-                    listCheckpoints(HistoryPosition.parseIdentifier(history.get(index).identifier()));
+            List<CheckpointSummary> page = listCheckpoints(
+                    HistoryPosition.parseIdentifier(history.get(index).identifier()));
             laterHistory = listCheckpoints(null);
 
             assertThat(index + 1 + page.size()).isBetween(earlierSize, laterHistory.size());

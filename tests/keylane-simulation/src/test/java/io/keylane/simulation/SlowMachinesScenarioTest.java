@@ -57,11 +57,15 @@ class SlowMachinesScenarioTest {
 
         cluster.workers.get(0).scheduleStall(0, pause.toNanos());
 
-        assertThat(measureUnreadCountOfOthers(cluster, pause)).as("during the pause").isLessThan(maxUnreadCount);
+        assertThat(measureUnreadCountOfOthers(cluster, pause))
+                .as("during the pause")
+                .isLessThan(maxUnreadCount);
         assertThat(measureUnreadCountOfOthers(cluster, pause.multipliedBy(3).dividedBy(10)))
                 .as("while the held records run")
                 .isLessThan(Math.max(maxUnreadCount, partitionRate * pause.toMillis() * maxCatchUpPercent / 100_000));
-        assertThat(measureUnreadCountOfOthers(cluster, ONE_SECOND)).as("afterwards").isLessThan(maxUnreadCount);
+        assertThat(measureUnreadCountOfOthers(cluster, ONE_SECOND))
+                .as("afterwards")
+                .isLessThan(maxUnreadCount);
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
     }
 

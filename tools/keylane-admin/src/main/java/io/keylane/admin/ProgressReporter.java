@@ -1,7 +1,9 @@
 package io.keylane.admin;
 
+import java.io.PrintStream;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Prints the progress of a long command to standard error, every 2 s. A short command prints nothing. */
@@ -9,20 +11,30 @@ public final class ProgressReporter {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final String activity;
-    private final long startNanos = System.nanoTime();
-    private long lastReportNanos = startNanos;
+    private final LongSupplier nanosClock;
+    private final PrintStream output;
+    private final long startNanos;
+    private long lastReportNanos;
     private double startFraction = Double.NaN;
     private long byteCount;
 
     public ProgressReporter(String activity) {
+        this(activity, System::nanoTime, System.err);
+    }
+
+    public ProgressReporter(String activity, LongSupplier nanosClock, PrintStream output) {
         this.activity = activity;
+        this.nanosClock = nanosClock;
+        this.output = output;
+        startNanos = nanosClock.getAsLong();
+        lastReportNanos = startNanos;
     }
 
     /** Records {@code addedBytes} more. {@code fraction} is the finished part of the work, from 0 to 1. */
     public void recordProgress(double fraction, long addedBytes) {
         byteCount += addedBytes;
         startFraction = Double.isNaN(startFraction) ? fraction : startFraction;
-        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        double seconds = (nanosClock.getAsLong() - startNanos) / 1e9;
         double rate = (fraction - startFraction) / seconds;
         printMessage(() -> String.format(
                 Locale.ROOT,
@@ -43,9 +55,9 @@ public final class ProgressReporter {
     }
 
     private void printMessage(Supplier<String> message) {
-        if (System.nanoTime() - lastReportNanos >= INTERVAL_NANOS) {
-            lastReportNanos = System.nanoTime();
-            System.err.println(activity + ": " + message.get());
+        if (nanosClock.getAsLong() - lastReportNanos >= INTERVAL_NANOS) {
+            lastReportNanos = nanosClock.getAsLong();
+            output.println(activity + ": " + message.get());
         }
     }
 }

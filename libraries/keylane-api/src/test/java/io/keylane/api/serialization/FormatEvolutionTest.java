@@ -132,6 +132,8 @@ class FormatEvolutionTest {
 
         assertThatThrownBy(() -> Serializers.forRecord(Note.class).fromBytes(bytes))
                 .hasMessageContaining("not valid UTF-8");
+        assertThatThrownBy(() -> Serializers.STRING.fromBytes(new byte[] {'a', (byte) 0xff}))
+                .isInstanceOf(MalformedBytesException.class);
     }
 
     @Test

@@ -77,7 +77,18 @@ final class PlanningTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1032,12,6", "1080,60,6", "1500,500,50", "1024,4,2", "1100,100,50", "1026,6,6", "1024,12,6", "1024,60,6", "1024,500,50", "1025,4,2"})
+    @CsvSource({
+        "1032,12,6",
+        "1080,60,6",
+        "1500,500,50",
+        "1024,4,2",
+        "1100,100,50",
+        "1026,6,6",
+        "1024,12,6",
+        "1024,60,6",
+        "1024,500,50",
+        "1025,4,2"
+    })
     void keepsWorkOfSurvivorsAndMovesPartitionsWithTheirKeyGroups(
             int keyGroupCount, int partitionCount, int workerCount) {
         List<SourcePosition> positions = createPositions(partitionCount);

@@ -8,7 +8,9 @@ import io.keylane.api.connector.SourceReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -18,6 +20,9 @@ import java.util.stream.LongStream;
 /** A partitioned source in memory. An offset without a record stands for a transaction marker. */
 public final class InputLog<T> implements Source<T> {
     public String identity = "input";
+
+    /** The copy for lag tools, by partition. */
+    public final Map<Integer, Long> committedOffsets = new HashMap<>();
 
     private final List<List<Optional<T>>> partitions = new ArrayList<>();
     private final List<Reader> waitingReaders = new ArrayList<>();
@@ -118,6 +123,11 @@ public final class InputLog<T> implements Source<T> {
                 .mapToObj(partition -> new PartitionOffset(
                         partition, isReplaced ? "other" : identity, startsAtEnd ? getEndOffset(partition) : 0))
                 .toList();
+    }
+
+    @Override
+    public void commitOffsets(String jobName, List<PartitionOffset> offsets) {
+        offsets.forEach(next -> committedOffsets.put(next.partition(), next.offset()));
     }
 
     @Override

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskCollectionTest {
     private static final ListState<String> LIST = ListState.declare("list", Serializers.STRING);
@@ -42,6 +44,33 @@ class TaskCollectionTest {
                 .isEqualTo(IntStream.range(0, 100)
                         .mapToObj(index -> "element " + index)
                         .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void showsWritesSincePreviousPageInNextOne(boolean isCached) {
+        TaskScenario scenario = new TaskScenario(new LambdaFunction<>(List.of(MAP), (event, reader) -> {
+            if (event.text().equals("fill")) {
+                return context -> List.of(10, 20).forEach(mapKey -> context.put(MAP, mapKey, "old"));
+            }
+            var firstPage = reader.readPage(MAP, 1);
+            return context -> {
+                context.put(MAP, 15, "added");
+                var nextPage = context.readPage(firstPage.get().next());
+                context.continueWith(
+                        next -> next.emit(nextPage.get().elements().get(0).toString()));
+            };
+        }));
+        scenario.sendEvent("key", 0, "fill");
+        scenario.commitInput();
+        if (!isCached) {
+            scenario.cluster.startAttempt(1);
+        }
+
+        scenario.sendEvent("key", 0, "read");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("15=added");
     }
 
     @Test

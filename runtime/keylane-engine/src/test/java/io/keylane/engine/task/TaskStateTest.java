@@ -17,6 +17,7 @@ import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +202,27 @@ class TaskStateTest {
                 .isEqualTo(IntStream.range(0, recordCount)
                         .mapToObj(number -> (number == 0 ? "null" : Integer.toString(number - 1)) + ">" + number)
                         .toList());
+    }
+
+    @Test
+    void discardsExceptionsOfSpeculativeRuns() {
+        AtomicInteger exceptionCount = new AtomicInteger();
+        TaskScenario scenario = new TaskScenario(new LambdaFunction<>(List.of(MAP), (event, reader) -> first -> {
+            if (first.isSpeculative()) {
+                exceptionCount.incrementAndGet();
+                first.emit("speculative");
+                throw new IllegalStateException("Injected");
+            }
+            StateFuture<String> entry = first.read(MAP, event.text());
+            first.continueWith(second -> second.emit(entry.getOrDefault(event.text())));
+        }));
+        List<String> texts = IntStream.range(0, 100).mapToObj(Integer::toString).toList();
+
+        texts.forEach(text -> scenario.sendEvent("hot", 0, text));
+        scenario.commitInput();
+
+        assertThat(exceptionCount).hasPositiveValue();
+        assertThat(scenario.outputs).isEqualTo(texts);
     }
 
     @Test

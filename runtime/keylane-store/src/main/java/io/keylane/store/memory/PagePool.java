@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -23,6 +24,7 @@ public final class PagePool {
     private final int pageShift;
     private final int slabShift;
     private final Executor afterCurrentReads;
+    private final BooleanSupplier isMemoryExhausted;
     private final List<Memory> allocations = new ArrayList<>();
 
     /** A page is published to a reader after its slab. */
@@ -40,6 +42,11 @@ public final class PagePool {
      * @param afterCurrentReads runs an action when no read that is in progress now can still access a page
      */
     public PagePool(long maxBytes, int pageBytes, Executor afterCurrentReads) {
+        this(maxBytes, pageBytes, afterCurrentReads, SystemMemory::isExhausted);
+    }
+
+    PagePool(long maxBytes, int pageBytes, Executor afterCurrentReads, BooleanSupplier isMemoryExhausted) {
+        this.isMemoryExhausted = isMemoryExhausted;
         this.afterCurrentReads = afterCurrentReads;
         pageShift = Integer.numberOfTrailingZeros(pageBytes);
         slabShift = Integer.numberOfTrailingZeros(MAX_SLAB_BYTES) - pageShift;
@@ -86,7 +93,7 @@ public final class PagePool {
     }
 
     private boolean tryAddSlab() {
-        if (!allocations.isEmpty() && SystemMemory.isExhausted()) {
+        if (!allocations.isEmpty() && isMemoryExhausted.getAsBoolean()) {
             maxPageCount = createdPageCount;
             LoggerFactory.getLogger(PagePool.class)
                     .warn(

@@ -8,6 +8,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.storage.savepoint.SavedRunReader;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
@@ -17,6 +18,7 @@ import io.keylane.store.StoreException;
 import io.keylane.store.StoreMemory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -176,6 +178,36 @@ class RunFileTest {
             assertThatThrownBy(() -> writer.appendPage(page)).isInstanceOf(StoreException.class);
             assertThat(writer.getNextPartIndex()).isOne();
         }
+    }
+
+    @Test
+    void continuesWithOtherReplicaAfterDamagedPart() throws IOException {
+        var downloader = new RunDownloader(directory, null, DataKey.NONE, true);
+        RunSummary run = snapshot.listRuns().get(0);
+
+        assertThat(downloader.saveRun(createReplica(1), run)).isNull();
+        assertThat(downloader.saveRun(createReplica(-1), run)).isNotNull();
+        downloader.finishShards();
+
+        assertThat(RunFile.isIntact(file, runId, DataKey.NONE)).isTrue();
+    }
+
+    private PinnedReplica createReplica(int damagedPartIndex) {
+        return (PinnedReplica) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {PinnedReplica.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "getNodeName" -> "storage-0";
+                    case "getShard" -> 0;
+                    case "readPage" -> {
+                        RunPage page = readPart((int) arguments[1]);
+                        if ((int) arguments[1] == damagedPartIndex) {
+                            page.parts().get(0)[100]++;
+                        }
+                        yield page;
+                    }
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
     }
 
     @Test

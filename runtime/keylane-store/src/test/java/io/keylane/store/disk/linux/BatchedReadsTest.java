@@ -121,6 +121,11 @@ class BatchedReadsTest {
     }
 
     @Test
+    void leavesReadsToDiskIfNativeCallFails(@TempDir Path directory) {
+        assertThat(BatchedReads.tryOpen(directory.resolve("missing"), disk)).isEmpty();
+    }
+
+    @Test
     void refusesReadsAfterClose() {
         reads.close();
         assertThatThrownBy(() -> readRandomRanges(2)).isInstanceOf(ClosedChannelException.class);
