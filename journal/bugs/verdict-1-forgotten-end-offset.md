@@ -11,7 +11,8 @@
 
 **Fix.** Both methods report `UNDECLARED_END`. The partition also has no start offset, which any wrapper keeps: a new job then waits, and the worker's log names the partition. An existing job needs no start offset.
 
-**Limit.** Behind a wrapper that drops ranges, a later version that forgets a partition ends it at its stored offset. The source cannot tell that from a partition that was added while the version ran, and the coordinators see no end offsets at all. The upgrade steps ask wrappers to keep the range.
+**Open.** Behind a wrapper that drops ranges, a later version that forgets a partition ends it at its stored offset. The source cannot tell that from a partition that was added while the version ran, and the coordinators see no end offsets at all. The upgrade steps ask wrappers to keep the range.
+`StoredPositionTest.failsToRefuseForgottenPartitionOfNewVersionWithoutRanges` is the expected failure.
 
 **Wrong guess.** A first version passed the unknown offset to the sampler of moved keys too. By the code, a restarted worker could then report other boundaries for a hybrid source than its peers.
 

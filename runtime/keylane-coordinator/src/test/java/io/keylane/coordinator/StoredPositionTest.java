@@ -2,9 +2,11 @@ package io.keylane.coordinator;
 
 import static io.keylane.coordinator.ScriptedWorker.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.state.ClusterState;
@@ -16,6 +18,7 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.testsupport.KnownIssue;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +67,22 @@ final class StoredPositionTest {
 
         assertThat(startVersion(omitEnd(3)).refusal).contains("lack partition=3");
         assertThat(startVersion(addPartition().andThen(omitEnd(4))).refusal).contains("lack partition=4");
+    }
+
+    @KnownIssue("verdict-1: without its range, a forgotten partition equals one whose start offset is only unknown.")
+    @Test
+    void failsToRefuseForgottenPartitionOfNewVersionWithoutRanges() {
+        startVersion(worker -> {});
+
+        ScriptedWorker next = startVersion(worker -> worker.startPositions = worker.startPositions.stream()
+                .map(start -> start.partition() == 3
+                        ? new SourcePosition(
+                                SOURCE, 3, start.identity(), PartitionOffset.UNKNOWN_OFFSET, start.watermark())
+                        : start)
+                .toList());
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(next.refusal).contains("partition=3"));
     }
 
     @Test
