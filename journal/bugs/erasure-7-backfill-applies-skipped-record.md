@@ -11,7 +11,13 @@ Savepoints and exports omitted the skips, so a backfill after a restore or impor
 A mirror has other offsets, so a restore on one dropped the skips. A portable savepoint now has the fingerprint of the position after each skipped record, and the restore finds the record by it.
 `findOffset` would read the mirror to its end for each skip, in search of duplicates, so `Source.findRecord` omits that check. An offset without a record, such as a transaction marker, gets no fingerprint, which would identify the preceding record.
 
-**What remains.** Nothing identifies the record if the savepoint is not portable, or the original no longer had it (`OffsetTranslationTest.failsToTranslateSkipOfExpiredRecord`). The restore names such a skip, and continues.
+Each skipped record expires in the original at last, so a schedule then lost its fingerprint. A savepoint now keeps those of its base, and a round those of the previous one, also after a key's rotation
+(`translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint`, which does not cover the writer's part).
+
+**An assumption remains.** Nothing identifies the record if the savepoint is not portable, or the original lost it before the first portable one (`failsToTranslateSkipOfExpiredRecord`). The restore names such a skip, and continues.
+Offsets cannot be counted back, because the original's markers and aborted records have expired too. So only a hash from the time of the skip could help. It was not built: each job, with a mirror or not, would then keep
+an unencrypted hash of a card's record in the coordinators' logs and in all savepoints and exports, where no erasure by key finds it. `--portable` is the operator's consent to such hashes.
+Refusing the restore would block a region's recovery for a record that the mirror has usually lost too.
 A backfill's history is other input, and needs its own skip.
 
 **Tests.** `BackfillTest.omitsRecordThatLiveSourceHasSkipped`, `StoredPositionTest.keepsSkipInRestore`, `ExportOriginTest`, `OffsetTranslationTest.translatesPassedAndPendingSkips`.

@@ -20,13 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class PortableSkips {
     private PortableSkips() {}
 
-    static List<SavedSkip> addFingerprints(JobGraph graph, List<SavedSkip> skips) throws IOException {
+    /** Keeps the fingerprints of {@code earlierSkips}, from an earlier savepoint, since their records may have expired. */
+    static List<SavedSkip> addFingerprints(JobGraph graph, List<SavedSkip> skips, List<SavedSkip> earlierSkips)
+            throws IOException {
         return mapSkips(skips, skip -> {
+            SavedSkip earlier = earlierSkips.stream()
+                    .filter(candidate -> candidate.withFingerprint(null).equals(skip))
+                    .findFirst()
+                    .orElse(skip);
             Source<?> source = SavedSource.findSource(graph, skip.source());
             String value = source == null ? null : findFingerprint(source, skip, skip.offset() + 1);
             // The fingerprint after an offset without a record identifies an earlier record.
             return source == null || value == null || value.equals(findFingerprint(source, skip, skip.offset()))
-                    ? skip
+                    ? earlier
                     : skip.withFingerprint(value);
         });
     }

@@ -3,6 +3,7 @@ package io.keylane.transfer.savepoint;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.node.StartupException;
 import io.keylane.storage.object.ObjectStoreException;
+import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -23,25 +24,20 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    /** The next savepoint, and the one whose runs it shares. */
+    /** The next savepoint, the one whose runs it shares, and the skips of the previous one. */
     public record Round(
             String jobInstanceId,
             SavepointStorage storage,
-            @Nullable SavepointStorage base) {}
+            @Nullable SavepointStorage base,
+            List<SavedSkip> earlierSkips) {}
 
     public interface Deleter {
         void deleteSavepoint(SavepointStorage storage) throws IOException;
     }
 
-    /** Refuses to continue an encrypted series without a key. */
+    /** The base is the newest savepoint with an intact manifest, if the next one can share its runs. An encrypted one needs a key. */
     public Round planRound(Instant now) throws IOException {
         List<String> names = listNames();
-        SavepointStorage base = findBase(names);
-        return new Round(jobInstanceId, selectNext(names, now), base);
-    }
-
-    /** Returns the newest savepoint with an intact manifest, if the next one can share its runs. */
-    private @Nullable SavepointStorage findBase(List<String> names) throws IOException {
         OperatorKeys keys = parent.access.keys();
         for (String name : names) {
             SavepointStorage storage = parent.resolveChild(name);
@@ -53,9 +49,10 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
                         "%s is encrypted. Name a key with --encryption-key, or another PARENT for unencrypted savepoints"
                                 .formatted(storage));
             }
-            return keys.canShareRuns(manifest.findWrappedKey()) ? storage : null;
+            SavepointStorage base = keys.canShareRuns(manifest.findWrappedKey()) ? storage : null;
+            return new Round(jobInstanceId, selectNext(names, now), base, manifest.listSkips());
         }
-        return null;
+        return new Round(jobInstanceId, selectNext(names, now), null, List.of());
     }
 
     /** Returns null for an interrupted savepoint or a damaged manifest. */

@@ -38,6 +38,9 @@ public final class SavepointWriter {
     /** The only job instance that may be saved. It is null until the first pin, unless the savepoint belongs to a series. */
     private @Nullable String jobInstanceId;
 
+    /** Those of the base, or of the previous savepoint of a series. */
+    private List<SavedSkip> earlierSkips;
+
     private @Nullable PinnedCheckpoint lastPin;
 
     /**
@@ -57,6 +60,9 @@ public final class SavepointWriter {
             storage.requireDirectory("--work-directory");
         }
         base = baseStorage == null ? null : SavepointBase.selectBase(storage, baseStorage);
+        earlierSkips = baseStorage == null
+                ? List.of()
+                : SavepointManifest.readManifest(baseStorage).listSkips();
         storage.prepareCreation();
     }
 
@@ -64,6 +70,7 @@ public final class SavepointWriter {
     public static SavepointWriter createForRound(ClusterClient client, SavepointSeries.Round round) throws IOException {
         var writer = new SavepointWriter(client, round.storage(), round.base(), null);
         writer.jobInstanceId = round.jobInstanceId();
+        writer.earlierSkips = round.earlierSkips();
         return writer;
     }
 
@@ -104,7 +111,7 @@ public final class SavepointWriter {
                         portableGraph, pin.positions(), pin.catalog(), pin.formerPartitionCounts());
         List<SavedSkip> skips = portableGraph == null
                 ? SavedSkip.listSkips(pin)
-                : PortableSkips.addFingerprints(portableGraph, SavedSkip.listSkips(pin));
+                : PortableSkips.addFingerprints(portableGraph, SavedSkip.listSkips(pin), earlierSkips);
         var plan = new TransferPlan(
                 false,
                 pin.jobId(),

@@ -43,6 +43,7 @@ class OffsetTranslationTest {
     private StateCatalog catalog = StateCatalog.EMPTY;
     private Map<String, List<Integer>> formerCounts = Map.of();
     private List<SavedSkip> skips = List.of();
+    private List<SavedSkip> earlierSkips = List.of();
 
     @Test
     void continuesPatternSourcesOnPrefixedTopics() throws IOException {
@@ -256,7 +257,21 @@ class OffsetTranslationTest {
         assertThat(translateSkips(manifest, Map.of("in", createMirror("a", 1)))).isEmpty();
     }
 
-    @KnownIssue("erasure-7: a record that the original no longer has gets no fingerprint.")
+    @Test
+    void translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint() throws IOException {
+        skips = List.of(createSkip("in", "a", 2));
+        var original = new Topic("a", 1);
+        SourcePosition position = createPosition("in", 0, "a", 5);
+        SavepointManifest first = createManifest(Map.of("in", original), position);
+        original.expiredOffset = 3;
+        earlierSkips = first.listSkips();
+        SavepointManifest second = createManifest(Map.of("in", original), position);
+
+        Map<String, Source<?>> mirror = Map.of("in", createMirror("a", 1));
+        assertThat(translateSkips(second, mirror)).hasSize(1).isEqualTo(translateSkips(first, mirror));
+    }
+
+    @KnownIssue("An assumption: nothing identifies a record that has expired before the first portable savepoint.")
     @Test
     void failsToTranslateSkipOfExpiredRecord() throws IOException {
         skips = List.of(createSkip("in", "a", 2));
@@ -337,7 +352,7 @@ class OffsetTranslationTest {
                 formerCounts,
                 null,
                 PortableOffsets.computeFingerprints(createGraph(sources), List.of(positions), catalog, formerCounts),
-                PortableSkips.addFingerprints(createGraph(sources), skips));
+                PortableSkips.addFingerprints(createGraph(sources), skips, earlierSkips));
     }
 
     private static JobGraph createGraph(Map<String, Source<?>> sources) {
