@@ -6,8 +6,10 @@
 
 **Fix.** Below 700 px, the description has a line of its own. A refresh keeps each unchanged node, also if a row is inserted before it.
 
+**Failed attempt.** The first layout kept the column of the node. It passed the test with "storage-2", and overflowed in a screenshot with "coordinator-0". The description names the node, so that column is hidden.
+
 **Rejected.** No refresh while text is selected: a forgotten selection would show old figures as current.
 
-**Test.** `MonitoringIT` measures the card's overflow at both widths, and keeps a selection through a further incident.
+**Test.** `MonitoringIT` measures the card's overflow at three widths, and keeps a selection through a further incident.
 
 **Cost.** None.

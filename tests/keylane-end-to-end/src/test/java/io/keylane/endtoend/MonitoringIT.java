@@ -142,7 +142,7 @@ class MonitoringIT extends AccountClusterFixture {
                 browser, "diagnosis", "Stuck: No checkpoint completes: 16 shards have fewer than 2 available replicas");
         assertThat(runCommand("status").output()).contains(readText(browser, "diagnosis"));
         waitForText(browser, "figures", "Age of the visible output");
-        for (int width : new int[] {390, 1280}) {
+        for (int width : new int[] {320, 390, 1280}) {
             browser.executeCdpCommand(
                     "Emulation.setDeviceMetricsOverride",
                     Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));

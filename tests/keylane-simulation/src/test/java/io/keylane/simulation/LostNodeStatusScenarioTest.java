@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
@@ -9,6 +10,7 @@ import io.keylane.coordinator.admin.Finding.Cause;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.simulation.cluster.Host;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -209,6 +211,7 @@ class LostNodeStatusScenarioTest extends Scenario {
         cluster.getWorkers().forEach(Host::kill);
         runWithInput(Duration.ofSeconds(5));
         assertThat(getStatus().diagnosis()).startsWith("Stuck: no worker");
+        assertThat(getStatus().findings()).extracting(Finding::cause).doesNotContain(Cause.STARTING);
 
         cluster.getLog().changeLeader();
         runWithInput(Duration.ofSeconds(15));
@@ -251,6 +254,21 @@ class LostNodeStatusScenarioTest extends Scenario {
     }
 
     @Test
+    void datesLossOfLeaderDuringStallFromElection() {
+        getWorker(0).stallLoops("task", Long.MAX_VALUE / 2);
+        long stallMillis = getStatus().lastCheckpoint().completionEpochMillis();
+        runWithInput(Duration.ofSeconds(4));
+
+        cluster.findLeader().orElseThrow().kill();
+        runWithInput(Duration.ofSeconds(5));
+
+        assertThat(getStatus().incidents())
+                .filteredOn(incident -> incident.cause() == Incident.Cause.COORDINATOR_LOST)
+                .singleElement()
+                .satisfies(loss -> assertThat(loss.epochMillis()).isCloseTo(stallMillis + 4000, within(1000L)));
+    }
+
+    @Test
     void listsRestartOfCoordinatorOnceWhileNoCheckpointCompletes() {
         cluster.getWorkers().forEach(Host::kill);
         runWithInput(Duration.ofSeconds(30));
@@ -271,6 +289,18 @@ class LostNodeStatusScenarioTest extends Scenario {
                 .filteredOn(incident -> incident.cause() == Incident.Cause.COORDINATOR_LOST)
                 .extracting(Incident::node)
                 .containsExactly(follower.getName());
+    }
+
+    @KnownIssue("dashboard-13: while other workers remain, only the next attempt records a loss.")
+    @Test
+    void failsToListLossOfWorkerDuringBackoff() {
+        cluster.getDestination().setAvailable(false);
+        runWithInputUntil(() -> getStatus().reason().contains("back-off of 10000 ms"));
+
+        getWorker(1).kill();
+        runWithInput(Duration.ofSeconds(5));
+
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(listWorkerLosses()).hasSize(1));
     }
 
     private List<Incident> listWorkerLosses() {

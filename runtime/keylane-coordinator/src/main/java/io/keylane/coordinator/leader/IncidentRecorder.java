@@ -53,6 +53,9 @@ final class IncidentRecorder {
     /** Null if the job did not run at this leadership's start. */
     private @Nullable Election election;
 
+    /** Whether the election may have waited for the start of a coordinator. Otherwise it has directly followed the loss. */
+    private boolean hasRestartedCoordinator;
+
     IncidentRecorder(LeaderContext context) {
         this.context = context;
     }
@@ -90,6 +93,8 @@ final class IncidentRecorder {
     /** Records the storage nodes and coordinators that have become unavailable, or have returned. */
     void recordNodeLosses(StatusResponse status) {
         IncidentHistory history = context.state.getIncidents(status.job());
+        hasRestartedCoordinator |= status.coordinators().stream()
+                .anyMatch(node -> !availabilityByNode.containsKey(node.name()) && hasStartedSincePreviousLeader(node));
         for (CoordinatorStatus node : status.coordinators()) {
             if (node.isAlive() && !availabilityByNode.containsKey(node.name())) {
                 recordUnobservedRestart(history, node);
@@ -153,10 +158,16 @@ final class IncidentRecorder {
         pendingChanges.remove(change);
     }
 
+    private boolean hasStartedSincePreviousLeader(CoordinatorStatus node) {
+        return election != null
+                && node.isAlive()
+                && context.environment.getEpochMillis() - node.uptimeMillis() > election.previousEndMillis();
+    }
+
     /** Records the loss of a coordinator that has started after the previous leader's end, unless that leader has recorded it. */
     private void recordUnobservedRestart(IncidentHistory history, CoordinatorStatus node) {
         if (election != null
-                && context.environment.getEpochMillis() - node.uptimeMillis() > election.previousEndMillis()
+                && hasStartedSincePreviousLeader(node)
                 && !election.mayHaveRecordedLoss(node.name())) {
             addLossBeforeElection(
                     election,
@@ -185,7 +196,7 @@ final class IncidentRecorder {
         }
     }
 
-    /** The loss gets the election's gap. A coordinator's has ended the previous leadership, so it gets the time of that end. */
+    /** The loss gets the election's gap. If a coordinator's has left no majority, it gets the time of the previous leader's end. */
     private void addLossBeforeElection(
             Election start, IncidentHistory history, String nodeName, StoredIncident.Cause cause, String description) {
         long gapMillis = history.incidents().stream()
@@ -194,7 +205,7 @@ final class IncidentRecorder {
                 .mapToLong(StoredIncident::outputGapMillis)
                 .findAny()
                 .orElse(StoredIncident.UNFINISHED_GAP);
-        long lossMillis = cause == StoredIncident.Cause.COORDINATOR_LOST && !start.wasWaitingForWorker()
+        long lossMillis = cause == StoredIncident.Cause.COORDINATOR_LOST && hasRestartedCoordinator && !start.wasWaitingForWorker()
                 ? start.previousEndMillis()
                 : start.incident().epochMillis();
         addIncident(new StoredIncident(nodeName, cause, description, lossMillis, 0, gapMillis));

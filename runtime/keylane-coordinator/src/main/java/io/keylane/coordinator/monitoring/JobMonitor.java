@@ -3,6 +3,7 @@ package io.keylane.coordinator.monitoring;
 import io.keylane.api.function.Timer;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointPhase;
+import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.JobSample;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
@@ -132,8 +133,11 @@ public final class JobMonitor {
         long nowMillis = environment.getEpochMillis();
         ProgressDiagnosis progress = createProgressDiagnosis(status);
         var findings = new Findings();
-        findings.addFinding(progress.findHalt());
-        findings.addFinding(hasLostAllWorkers ? progress.findWorkerLoss() : null);
+        Finding halt = progress.findHalt();
+        Finding workerLoss = hasLostAllWorkers ? progress.findWorkerLoss() : null;
+        findings.addFinding(workerLoss);
+        // A job without workers is not starting, but its last failure may explain their loss.
+        findings.addFinding(workerLoss != null && halt != null && halt.cause() == Finding.Cause.STARTING ? null : halt);
         findings.addFindings(new StorageDiagnosis(status, shards, progress.isCheckpointOverdue()).listFindings());
         findings.addFindings(new NodeDiagnosis(
                         status,
