@@ -12,3 +12,6 @@ Omitting the expired ones was rejected: a lower watermark would restore them.
 **Test.** `TaskMemoryTest.clearsCollectionWhoseDeletesExceedWriteLimit`.
 
 **Cost.** None.
+
+**Open.** `TaskMemoryTest.failsToClearCollectionWhoseKeysExceedQuarterOfHeap` shows the limit. A range delete would change segments, memtables, runs, repairs and exports. Deletes over several epochs would let a checkpoint hold half
+of a `clear`. Neither was built.

@@ -20,3 +20,6 @@ A collection a little under half of the heap has [its own fix](flow-5-one-record
 **Test.** `TaskMemoryTest.holdsEntriesOfFewCollectionsInBurst` and `namesReadOfCollectionThatExceedsHeapWithoutDiscardingIt`. The property tests draw budgets from one byte on.
 
 **Cost.** A large collection among small ones needs up to three more round trips. A task has at most about 1,100 scans in flight, and 390 with two tasks on 384 MiB. Throughput was not measured.
+
+**Checked again after 0.4.0.** The remaining case did not end a worker in one run on real processes. After 100,000 scans of empty maps, 300 records in a row each read a map with an element of 4 MiB, on a heap of 384 MiB.
+That cost the one rollback of known-16. A bound would need a scan that reports the size of its first entry instead of sending it.

@@ -300,7 +300,8 @@ class LostNodeStatusScenarioTest extends Scenario {
         getWorker(1).kill();
         runWithInput(Duration.ofSeconds(5));
 
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(listWorkerLosses()).hasSize(1));
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(listWorkerLosses()).hasSize(1));
     }
 
     private List<Incident> listWorkerLosses() {

@@ -166,9 +166,7 @@ final class IncidentRecorder {
 
     /** Records the loss of a coordinator that has started after the previous leader's end, unless that leader has recorded it. */
     private void recordUnobservedRestart(IncidentHistory history, CoordinatorStatus node) {
-        if (election != null
-                && hasStartedSincePreviousLeader(node)
-                && !election.mayHaveRecordedLoss(node.name())) {
+        if (election != null && hasStartedSincePreviousLeader(node) && !election.mayHaveRecordedLoss(node.name())) {
             addLossBeforeElection(
                     election,
                     history,
@@ -205,7 +203,9 @@ final class IncidentRecorder {
                 .mapToLong(StoredIncident::outputGapMillis)
                 .findAny()
                 .orElse(StoredIncident.UNFINISHED_GAP);
-        long lossMillis = cause == StoredIncident.Cause.COORDINATOR_LOST && hasRestartedCoordinator && !start.wasWaitingForWorker()
+        long lossMillis = cause == StoredIncident.Cause.COORDINATOR_LOST
+                        && hasRestartedCoordinator
+                        && !start.wasWaitingForWorker()
                 ? start.previousEndMillis()
                 : start.incident().epochMillis();
         addIncident(new StoredIncident(nodeName, cause, description, lossMillis, 0, gapMillis));

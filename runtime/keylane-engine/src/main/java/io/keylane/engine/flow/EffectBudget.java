@@ -37,6 +37,7 @@ public final class EffectBudget {
     private final LargeReadPermit largeReadPermit = new LargeReadPermit();
     private final AtomicLong usedBytes;
     private final PointReadBudget pointReads;
+    private final OutputBufferBudget outputBuffers;
     private @Nullable LargeRecordBudget largeRecords;
 
     public EffectBudget(long maxBytes, int taskCount) {
@@ -44,26 +45,26 @@ public final class EffectBudget {
     }
 
     public EffectBudget(long maxBytes, int taskCount, long heapBytes) {
-        this(
-                maxBytes,
-                taskCount,
-                heapBytes,
-                new AtomicLong(),
-                new PointReadBudget(heapBytes / READ_HEAP_BYTES / READ_SHARE_DIVISOR));
-    }
-
-    private EffectBudget(
-            long maxBytes, int taskCount, long heapBytes, AtomicLong usedBytes, PointReadBudget pointReads) {
-        this.pointReads = pointReads;
-        this.usedBytes = usedBytes;
         this.heapBytes = heapBytes;
         this.maxBytes = maxBytes;
         this.taskCount = taskCount;
+        usedBytes = new AtomicLong();
+        pointReads = new PointReadBudget(heapBytes / READ_HEAP_BYTES / READ_SHARE_DIVISOR);
+        outputBuffers = new OutputBufferBudget(heapBytes / 3, taskCount, pointReads);
+    }
+
+    private EffectBudget(EffectBudget host) {
+        heapBytes = host.heapBytes;
+        maxBytes = host.maxBytes;
+        taskCount = host.taskCount;
+        usedBytes = host.usedBytes;
+        pointReads = host.pointReads;
+        outputBuffers = host.outputBuffers;
     }
 
     /** Returns the budget of a second lane in the same heap. The bytes of both count toward one limit. */
     public EffectBudget createGuestBudget() {
-        return new EffectBudget(maxBytes, taskCount, heapBytes, usedBytes, pointReads);
+        return new EffectBudget(this);
     }
 
     /** Returns the budget of a new attempt of the worker {@code workerIndex}. */
@@ -118,9 +119,8 @@ public final class EffectBudget {
         return entryCount * (isSorted ? ENTRY_HEAP_BYTES : ENTRY_HEAP_BYTES / 2);
     }
 
-    /** Returns the most memory for the objects that a function with dead letters has emitted for one record. */
-    public long getMaxBufferedOutputBytes() {
-        return heapBytes / 3;
+    public OutputBufferBudget getOutputBufferBudget() {
+        return outputBuffers;
     }
 
     /** Returns the most output of one record. The outbox, its compression and a message each hold a copy. */

@@ -82,7 +82,7 @@ public final class PointReadBudget {
                 .isPresent();
     }
 
-    private boolean isExhausted() {
+    boolean isExhausted() {
         return heldReadCount > maxReadCount;
     }
 }

@@ -6,6 +6,7 @@ import io.keylane.api.function.Output;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ObjectCopier;
+import io.keylane.engine.flow.OutputBufferBudget;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the output of a function until that has returned, and bounds its memory.
  *
- * <p>The size of objects takes a traversal. That starts only when the thread has allocated more than the limit during one call.
+ * <p>The size of objects takes a traversal. That starts only when the thread has allocated more than the task's share during one call.
  *
  * <p>Thread ownership: the task's loop.
  */
@@ -27,23 +28,29 @@ final class OutputBuffer implements Output<Object> {
 
     private record Emission(@Nullable SideOutput<Object> tag, Object record) {}
 
-    private final long maxBytes;
+    private final OutputBufferBudget budget;
     private ArrayDeque<Emission> emissions = new ArrayDeque<>(0);
     private long startAllocatedBytes;
     private @Nullable HeapSizeEstimator estimator;
+    private boolean hasRequestedPermit;
+    private boolean hasPermit;
 
-    OutputBuffer(long maxBytes) {
-        this.maxBytes = maxBytes;
+    OutputBuffer(OutputBufferBudget budget) {
+        this.budget = budget;
     }
 
-    /** Keeps nothing if {@code function} throws. */
+    /** Keeps nothing if {@code function} throws. Otherwise {@link #flushOutput} must follow. */
     void collectOutput(FlatMapFunction<Object, Object> function, Object record) {
         try {
             function.processRecord(record, this);
-        } catch (Exception exception) {
+        } catch (Throwable failure) {
             emissions = new ArrayDeque<>(0);
-            throw exception;
+            if (takePermit()) {
+                budget.releasePermit();
+            }
+            throw failure;
         } finally {
+            hasRequestedPermit = false;
             estimator = null;
         }
     }
@@ -52,13 +59,27 @@ final class OutputBuffer implements Output<Object> {
         // A dead letter of a successor may enter the function again.
         ArrayDeque<Emission> flushed = emissions;
         emissions = new ArrayDeque<>(1);
-        for (Emission emission; (emission = flushed.pollFirst()) != null; ) {
-            if (emission.tag() == null) {
-                output.emit(emission.record());
-            } else {
-                output.emit(emission.tag(), emission.record());
+        boolean isPermitHeld = takePermit();
+        try {
+            for (Emission emission; (emission = flushed.pollFirst()) != null; ) {
+                if (emission.tag() == null) {
+                    output.emit(emission.record());
+                } else {
+                    output.emit(emission.tag(), emission.record());
+                }
+            }
+        } finally {
+            if (isPermitHeld) {
+                budget.releasePermit();
             }
         }
+    }
+
+    /** Returns whether the caller must release the permit. */
+    private boolean takePermit() {
+        boolean hadPermit = hasPermit;
+        hasPermit = false;
+        return hadPermit;
     }
 
     @Override
@@ -80,21 +101,28 @@ final class OutputBuffer implements Output<Object> {
         } else if (emissions.size() == FIRST_COUNTED_EMISSION) {
             startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
         } else if (emissions.size() > FIRST_COUNTED_EMISSION
-                && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes > maxBytes) {
+                && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes > budget.getTaskBytes()) {
             HeapSizeEstimator newEstimator = new HeapSizeEstimator();
             emissions.forEach(emission -> newEstimator.addObject(emission.record()));
             estimator = newEstimator;
         }
         if (estimator != null) {
-            checkSize(estimator.getByteCount() + (long) emissions.size() * EMISSION_HEAP_BYTES);
+            // The records may refer to objects that the call has not allocated.
+            checkSize(Math.min(
+                    estimator.getByteCount() + (long) emissions.size() * EMISSION_HEAP_BYTES,
+                    THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes));
         }
     }
 
     private void checkSize(long byteCount) {
-        if (byteCount > maxBytes) {
+        if (byteCount > budget.getMaxBytes()) {
             throw new UnattributedException(new IllegalStateException(
                     "A function with dead letters holds about %d bytes of output for one record, above the limit of %d, a third of the worker's heap. Raise -Xmx"
-                            .formatted(byteCount, maxBytes)));
+                            .formatted(byteCount, budget.getMaxBytes())));
+        }
+        if (byteCount > budget.getTaskBytes() && !hasRequestedPermit) {
+            hasRequestedPermit = true;
+            hasPermit = budget.tryAcquirePermit();
         }
     }
 }

@@ -10,6 +10,7 @@ import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.OutputBufferBudget;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.keyed.StoredLocations;
@@ -51,7 +52,7 @@ final class Pipeline {
             OutboxTarget outboxTarget,
             OperatorWatermarks watermarks,
             RecordCounter counter,
-            long maxBufferedOutputBytes) {
+            OutputBufferBudget outputBuffers) {
         this.graph = graph;
         this.catalog = catalog;
         this.storedLocations = storedLocations;
@@ -61,12 +62,7 @@ final class Pipeline {
         this.outboxTarget = outboxTarget;
         this.watermarks = watermarks;
         failures = new StepFailures(
-                graph,
-                sources,
-                outboxTarget,
-                counter,
-                maxBufferedOutputBytes,
-                node -> createOutput(node, DeadLetterScope.NONE));
+                graph, sources, outboxTarget, counter, outputBuffers, node -> createOutput(node, DeadLetterScope.NONE));
     }
 
     /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}, as far as they are in {@code fragment}. */

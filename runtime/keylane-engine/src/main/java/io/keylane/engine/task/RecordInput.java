@@ -88,7 +88,7 @@ final class RecordInput {
                 outboxTarget,
                 state.watermarks,
                 state.counter,
-                environment.effectBudget().getMaxBufferedOutputBytes());
+                environment.effectBudget().getOutputBufferBudget());
     }
 
     void connectGraph() {

@@ -10,6 +10,7 @@ import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.OutputBufferBudget;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
@@ -37,7 +38,7 @@ final class StepFailures {
     private final SourceDriver sources;
     private final OutboxTarget outboxTarget;
     private final RecordCounter counter;
-    private final long maxBufferedOutputBytes;
+    private final OutputBufferBudget outputBuffers;
     private final Function<GraphNode, Output<Object>> outputFactory;
     private final ArrayDeque<GraphNode> receivers = new ArrayDeque<>();
     private final Map<Integer, Output<Object>> outputsByNodeIndex = new HashMap<>();
@@ -48,13 +49,13 @@ final class StepFailures {
             SourceDriver sources,
             OutboxTarget outboxTarget,
             RecordCounter counter,
-            long maxBufferedOutputBytes,
+            OutputBufferBudget outputBuffers,
             Function<GraphNode, Output<Object>> outputFactory) {
         this.graph = graph;
         this.sources = sources;
         this.outboxTarget = outboxTarget;
         this.counter = counter;
-        this.maxBufferedOutputBytes = maxBufferedOutputBytes;
+        this.outputBuffers = outputBuffers;
         this.outputFactory = outputFactory;
     }
 
@@ -86,7 +87,7 @@ final class StepFailures {
         if (scope.findReceiver(graph, node) == null) {
             return RecordIsolation.isolateInput(graph, node, record -> function.processRecord(record, output));
         }
-        OutputBuffer buffer = new OutputBuffer(maxBufferedOutputBytes);
+        OutputBuffer buffer = new OutputBuffer(outputBuffers);
         return guardStep(
                 node,
                 scope,

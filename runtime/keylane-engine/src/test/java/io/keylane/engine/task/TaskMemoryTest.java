@@ -1,6 +1,7 @@
 package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.function.Callback;
@@ -17,6 +18,7 @@ import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import io.keylane.protocol.Failure;
+import io.keylane.testsupport.KnownIssue;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
@@ -141,6 +143,23 @@ class TaskMemoryTest {
         assertThat(failure.message()).contains("a quarter of the worker's heap");
         assertThat(countRequests(scenario) * pageEntryCount).isLessThan(60_000);
         assertThat(scenario.readStoredEntries()).hasSize(100_000);
+    }
+
+    @KnownIssue("audit-3: a segment has no range delete, so a clear holds one delete per element.")
+    @Test
+    void failsToClearCollectionWhoseKeysExceedQuarterOfHeap() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        String key = "x".repeat(200);
+        for (int index = 0; index < 10; index++) {
+            scenario.sendEvent(key, 0, "put 200 1 " + 200 * index);
+            scenario.commitInput();
+        }
+
+        scenario.sendEvent(key, 0, "clear");
+
+        assertThat(scenario.runUntilFailure().offset()).isEqualTo(10);
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(scenario.readStoredEntries()).isEmpty());
     }
 
     @Test

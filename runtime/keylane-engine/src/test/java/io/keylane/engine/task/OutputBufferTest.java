@@ -1,0 +1,102 @@
+package io.keylane.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.function.Output;
+import io.keylane.api.function.SideOutput;
+import io.keylane.engine.flow.EffectBudget;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The buffers of two tasks, whose output for one record is a quarter of the heap each. */
+@Timeout(60)
+class OutputBufferTest {
+    private static final int RECORD_COUNT = 256;
+    private static final int RECORD_BYTES = 16 << 10;
+
+    private final EffectBudget budget = new EffectBudget(Long.MAX_VALUE, 4, 4L * RECORD_COUNT * RECORD_BYTES);
+    private final OutputBuffer buffer = new OutputBuffer(budget.getOutputBufferBudget());
+    private final AtomicInteger otherEmissionCount = new AtomicInteger();
+    private final Thread otherTask = new Thread(() -> {
+        var otherBuffer = new OutputBuffer(budget.createGuestBudget().getOutputBufferBudget());
+        otherBuffer.collectOutput((record, output) -> emitRecords(output, otherEmissionCount), "input");
+        otherBuffer.flushOutput(createOutput(() -> {}));
+    });
+
+    @Test
+    void blocksSecondLargeOutputUntilFirstIsFlushed() throws InterruptedException {
+        buffer.collectOutput((record, output) -> emitRecords(output, new AtomicInteger()), "input");
+
+        startOtherTask();
+
+        buffer.flushOutput(createOutput(() -> assertThat(otherEmissionCount).hasValueLessThan(RECORD_COUNT / 4)));
+        assertOtherTaskFinishes();
+    }
+
+    @Test
+    void releasesPermitIfFunctionOrSuccessorThrows() throws InterruptedException {
+        Runnable failure = () -> {
+            throw new AssertionError("injected");
+        };
+        assertThatThrownBy(() -> buffer.collectOutput(
+                        (record, output) -> {
+                            emitRecords(output, new AtomicInteger());
+                            failure.run();
+                        },
+                        "input"))
+                .hasMessage("injected");
+        buffer.collectOutput((record, output) -> emitRecords(output, new AtomicInteger()), "input");
+        assertThatThrownBy(() -> buffer.flushOutput(createOutput(failure))).hasMessage("injected");
+
+        startOtherTask();
+
+        assertOtherTaskFinishes();
+    }
+
+    @Test
+    void doesNotBlockThreadWhosePointReadsMayDelayHolder() throws InterruptedException {
+        buffer.collectOutput((record, output) -> emitRecords(output, new AtomicInteger()), "input");
+        startOtherTask();
+
+        budget.getPointReadBudget().holdReads(otherTask, () -> false, budget.getMaxReadCount(), false);
+
+        assertOtherTaskFinishes();
+    }
+
+    /** Returns once the task waits or has ended. */
+    private void startOtherTask() {
+        otherTask.setDaemon(true);
+        otherTask.start();
+        while (otherTask.isAlive() && otherTask.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private void assertOtherTaskFinishes() throws InterruptedException {
+        otherTask.join();
+        assertThat(otherEmissionCount).hasValue(RECORD_COUNT);
+    }
+
+    private static void emitRecords(Output<Object> output, AtomicInteger emissionCount) {
+        for (int index = 0; index < RECORD_COUNT; index++) {
+            output.emit("x".repeat(RECORD_BYTES));
+            emissionCount.incrementAndGet();
+        }
+    }
+
+    private static Output<Object> createOutput(Runnable onRecord) {
+        return new Output<>() {
+            @Override
+            public void emit(Object record) {
+                onRecord.run();
+            }
+
+            @Override
+            public <S> void emit(SideOutput<S> tag, S record) {
+                onRecord.run();
+            }
+        };
+    }
+}
