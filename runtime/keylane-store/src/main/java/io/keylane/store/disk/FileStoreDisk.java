@@ -28,6 +28,7 @@ public final class FileStoreDisk implements StoreDisk {
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
     private static final long MAX_PREALLOCATED_BYTES = 64 << 20;
+    private static final int MIN_MANIFEST_GROWTH_BYTES = 8 << 10;
     private static final int MAX_READ_ATTEMPT_COUNT = 3;
     private static final long READ_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final List<String> MANIFEST_NAMES = List.of("manifest", "manifest.copy");
@@ -265,19 +266,26 @@ public final class FileStoreDisk implements StoreDisk {
         try {
             for (String name : MANIFEST_NAMES) {
                 Path temporaryPath = directory.resolve(name + ".tmp");
-                try (FileChannel channel = FileChannel.open(
-                        temporaryPath,
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.WRITE,
-                        StandardOpenOption.TRUNCATE_EXISTING)) {
+                try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                     writeFully(channel, 0, manifest, 0, manifest.length);
+                    channel.truncate(manifest.length);
                     channel.force(true);
                 }
                 Files.move(temporaryPath, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+                tryReserveSpace(temporaryPath, manifest.length + manifest.length / 8 + MIN_MANIFEST_GROWTH_BYTES);
             }
             syncDirectory(directory);
         } catch (IOException e) {
             throw createFailure("replace the manifest of", e);
+        }
+    }
+
+    /** The next manifest overwrites this file, so the store can still commit after others have filled the disk. */
+    private static void tryReserveSpace(Path path, int byteCount) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            writeFully(channel, 0, new byte[byteCount], 0, byteCount);
+        } catch (IOException e) {
+            // The part that fits remains reserved, and the next commit reports a failed disk.
         }
     }
 

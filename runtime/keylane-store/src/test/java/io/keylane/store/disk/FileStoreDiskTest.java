@@ -12,7 +12,9 @@ import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.lsm.LsmStateStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,24 @@ class FileStoreDiskTest {
             store.deleteShard(0);
             writeValue(store, 0, "new");
             assertThat(readValue(store, 0, "key")).isEqualTo("new");
+        }
+    }
+
+    @Test
+    void writesManifestsOverSpaceThatPreviousOnesReserved(@TempDir Path directory) throws IOException {
+        try (FileStoreDisk disk = new FileStoreDisk(directory)) {
+            disk.replaceManifest(new byte[20_000]);
+            for (int length : List.of(22_000, 10)) {
+                byte[] manifest = new byte[length];
+                Arrays.fill(manifest, (byte) length);
+                Path link = Files.createLink(directory.resolve("link-" + length), directory.resolve("manifest.tmp"));
+                assertThat(Files.size(link)).isGreaterThan(length);
+
+                disk.replaceManifest(manifest);
+
+                assertThat(disk.readManifests()).containsExactly(manifest, manifest);
+                assertThat(Files.isSameFile(link, directory.resolve("manifest"))).isTrue();
+            }
         }
     }
 

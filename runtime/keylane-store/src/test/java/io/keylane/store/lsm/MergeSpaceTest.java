@@ -221,6 +221,23 @@ final class MergeSpaceTest {
         assertThat(scanShard(openStore(disk, new SimpleMeterRegistry()), 0)).isEqualTo(expectedValues);
     }
 
+    @Test
+    void mergesIntoFreeExtentsAndShrinksFileOnDiskWithoutFreeSpace() {
+        for (int count = 0; count < 4; count++) {
+            overwriteValues(store);
+        }
+        runtime.runFor(Duration.ofSeconds(10));
+        limitDisk(disk.getDataBytes());
+
+        for (int count = 0; count < 20; count++) {
+            overwriteValues(store);
+            runtime.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(disk.getFreeBytes()).isGreaterThan(LIVE_BYTES);
+        assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
+    }
+
     /** Returns after the store has measured the new capacity. */
     private void limitDisk(long capacityBytes) {
         disk.setCapacityBytes(capacityBytes);

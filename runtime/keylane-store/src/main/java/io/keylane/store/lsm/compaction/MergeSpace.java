@@ -68,13 +68,16 @@ final class MergeSpace {
         return writtenBytes.get() - measurement.writtenBytes() > getAvailableBytes() / MEASUREMENT_DIVISOR;
     }
 
-    /** Returns the size of the runs that fit with their commit, and leave a quarter of the free space to the log. It may be negative. */
+    /**
+     * Returns the size of the runs that fit with their commit, and leave a quarter of the free space to the log. It may be negative.
+     * Only merges return free extents to a full disk, so they rely on the manifest's reserved space, unless that has not sufficed.
+     */
     long getAvailableBytes() {
         Measurement current = measurement;
         long spareBytes = current.diskFreeBytes() - committer.getManifestBytes() - MANIFEST_MARGIN_BYTES;
-        return spareBytes < 0
+        return spareBytes < 0 && !committer.hasCommitted()
                 ? spareBytes
-                : spareBytes / 4 * 3 + current.getUsableBytes() - (writtenBytes.get() - current.writtenBytes());
+                : Math.max(0, spareBytes) / 4 * 3 + current.getUsableBytes() - (writtenBytes.get() - current.writtenBytes());
     }
 
     /**

@@ -55,6 +55,7 @@ public final class Committer implements BackgroundTask {
     private int syncCount;
     private boolean isReleasingRuns;
     private volatile int manifestBytes;
+    private volatile boolean hasCommitted;
 
     public Committer(StoreContext context) {
         this.context = context;
@@ -103,6 +104,11 @@ public final class Committer implements BackgroundTask {
     /** Returns the size of the last manifest. Needs no lock. */
     public int getManifestBytes() {
         return manifestBytes;
+    }
+
+    /** Returns false after {@link #commitLoadedState} has failed, until a commit succeeds. Needs no lock. */
+    public boolean hasCommitted() {
+        return hasCommitted;
     }
 
     private void scheduleSync() {
@@ -159,6 +165,7 @@ public final class Committer implements BackgroundTask {
         manifestBytes = encodedManifest.length;
         context.disk().syncData();
         context.disk().replaceManifest(encodedManifest);
+        hasCommitted = true;
         context.runs().releaseRuns(releasedRuns);
         if (manifest.shards().stream().noneMatch(Manifest.ShardEntry::hasUnopenedRun)) {
             context.file().releaseWithheldSpace();
