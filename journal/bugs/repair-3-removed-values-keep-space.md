@@ -13,5 +13,17 @@ The result is added to the run's overwritten bytes, so the run format is unchang
 
 **Cost.** A flush or merge queries the older runs' samples for each tombstone, and reads an index and a block for each sampled value of at least 1 KiB that it removes. Not measured.
 
-**Open.** A small value that replaces a large one still counts as overwriting its own size (`failsToReclaimLargeValuesThatSmallOnesReplace`). Finding those would take a query for each flushed entry.
-The estimate is a sample, so it can miss a few huge values in a large run. Tombstones that an earlier release has flushed count only after their next merge.
+## Large values that small ones replace
+
+**Cause.** A value counted as overwriting its own size. Querying the older runs for each flushed entry would have slowed all jobs, and nothing said which runs are worth it.
+
+**Fix.** A run's directory ends with the count and bytes of its entries of 1 KiB or more, and with the large values that it hides (`LargeValues`). `RemovedValues` also examines a value
+if it is below a quarter of the mean large value of an older run, of which large values are over a quarter. The field is appended, and absent where it is empty, so no format version changes.
+
+Rejected without building them: a gate on the run's mean entry size, which many small entries defeat; and a query for an eighth of all small entries, which each job would pay for.
+
+**Test.** `MergeSpaceTest.reclaimsLargeValuesThatSmallOnesReplace` replaces the expected failure, which showed the bug with its first case. It reopens the store between the two flushes.
+
+**Cost.** One comparison per written entry. In a shard that large values dominate, each much smaller entry queries the older runs' samples, and a hit reads an index and a block. Not measured.
+
+**Limits.** The estimate is a sample, so it can miss a few huge values in a large run. Large values and tombstones that an earlier release has flushed count only after their next merge.

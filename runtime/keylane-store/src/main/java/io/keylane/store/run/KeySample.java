@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * filter of them in memory, so the estimate does not depend on which other filters are loaded.
  */
 public final class KeySample {
-    private static final int SMALL_CELL_BYTES = 1 << 10;
+    static final int SMALL_CELL_BYTES = 1 << 10;
     private static final int MEDIUM_CELL_BYTES = 8 << 10;
 
     private KeySample() {}

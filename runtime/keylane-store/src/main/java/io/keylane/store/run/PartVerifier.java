@@ -1,6 +1,5 @@
 package io.keylane.store.run;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.key.Keys;
@@ -21,7 +20,7 @@ public final class PartVerifier {
     public PartVerifier(int salt, byte[] firstPart, int directoryBytes) {
         this.salt = salt;
         Checksums.verifyChecksum(firstPart, 0, Math.min(directoryBytes, firstPart.length), salt, 0);
-        directory = RunDirectory.readFrom(new ByteReader(firstPart), salt);
+        directory = RunDirectory.readFrom(firstPart, directoryBytes, salt);
         checkLength(firstPart, directory.getExtentBytes(directoryBytes));
         List<Section.Layout> sections = directory.sections();
         for (int number = 0, offset = directoryBytes; number < sections.size(); number++) {

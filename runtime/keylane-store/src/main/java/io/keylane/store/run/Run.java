@@ -1,6 +1,5 @@
 package io.keylane.store.run;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.store.StoreException;
@@ -123,7 +122,7 @@ public final class Run {
         }
         file.checkRange(reference.address(), reference.directoryBytes());
         byte[] bytes = file.readVerifiedBytes(reference.address(), reference.directoryBytes(), reference.salt());
-        Run run = new Run(file, indexes, reference, RunDirectory.readFrom(new ByteReader(bytes), reference.salt()));
+        Run run = new Run(file, indexes, reference, RunDirectory.readFrom(bytes, bytes.length, reference.salt()));
         file.reserveExtents(run.listExtents());
         return run;
     }

@@ -2,6 +2,7 @@ package io.keylane.store.run;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.disk.Checksums;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 /**
  * The part of a run that is always in memory. On disk it has a checksum, and the small filters follow it.
  * It starts with two zero bytes. Format version 4 has one, and lacks the last two fields; version 3 has none, and lacks more.
+ * It ends with the {@link LargeValues}, if the run has any.
  *
  * @param sampleFilter the filter of the {@link KeySample}, which is halved {@code sampleShift} times
  * @param tableHashes the content hash of each table; empty for earlier formats
@@ -68,9 +70,14 @@ record RunDirectory(
         statistics.writeTo(writer);
         Arrays.stream(tableHashes).forEach(writer::writeLong);
         hashSeed.ifPresent(writer::writeLong);
+        if (!statistics.largeValues().equals(LargeValues.NONE)) {
+            statistics.largeValues().writeTo(writer);
+        }
     }
 
-    static RunDirectory readFrom(ByteReader reader, int runSalt) {
+    /** {@code directoryBytes} includes the checksum. */
+    static RunDirectory readFrom(byte[] bytes, int directoryBytes, int runSalt) {
+        ByteReader reader = new ByteReader(bytes, 0, directoryBytes - Checksums.BYTES);
         int version = 3;
         int tableCount = reader.readVarInt();
         for (; tableCount == 0; version++) {
@@ -93,18 +100,22 @@ record RunDirectory(
         int wordCount = reader.readVarInt();
         long[] sampleFilter =
                 BloomFilter.readFilter(reader.getArray(), reader.skipBytes(wordCount * Long.BYTES), wordCount);
+        int sampleShift = isVersion3 ? 0 : reader.readVarInt();
+        RunStatistics statistics = RunStatistics.readFrom(reader, isVersion3);
+        long[] tableHashes = IntStream.range(0, hasHashes ? tableCount : 0)
+                .mapToLong(index -> reader.readLong())
+                .toArray();
+        OptionalLong hashSeed = hasHashes ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
         return new RunDirectory(
                 tables,
                 tableIndex,
                 sections,
                 sectionIndex,
                 sampleFilter,
-                isVersion3 ? 0 : reader.readVarInt(),
-                RunStatistics.readFrom(reader, isVersion3),
-                IntStream.range(0, hasHashes ? tableCount : 0)
-                        .mapToLong(index -> reader.readLong())
-                        .toArray(),
-                hasHashes ? OptionalLong.of(reader.readLong()) : OptionalLong.empty());
+                sampleShift,
+                reader.getRemainingBytes() > 0 ? statistics.withLargeValues(LargeValues.readFrom(reader)) : statistics,
+                tableHashes,
+                hashSeed);
     }
 
     /** Returns the length of the extent that holds the directory and the small filters. */

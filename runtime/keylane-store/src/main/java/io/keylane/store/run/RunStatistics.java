@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /**
  * What compaction needs to know about a run. {@code expirySamples} holds evenly spaced quantiles of the expiry times
- * of its bytes. {@code overwrittenBytes} estimates the older values that the run's values replace, and the large ones that its tombstones hide.
+ * of its bytes. {@code overwrittenBytes} estimates the older values that the run's values replace, and includes {@link LargeValues#removedBytes}.
  * Its entries were written between {@code startWatermark}, which may be {@link #UNKNOWN_WATERMARK}, and {@code endWatermark}.
  */
 public record RunStatistics(
@@ -18,7 +18,8 @@ public record RunStatistics(
         long overwrittenBytes,
         long[] expirySamples,
         long startWatermark,
-        long endWatermark) {
+        long endWatermark,
+        LargeValues largeValues) {
     public static final long UNKNOWN_WATERMARK = Long.MIN_VALUE;
 
     private static final int QUANTILE_COUNT = 17;
@@ -38,6 +39,11 @@ public record RunStatistics(
         return dataBytes * expiredCount / expirySamples.length;
     }
 
+    RunStatistics withLargeValues(LargeValues values) {
+        return new RunStatistics(entryCount, tombstoneCount, dataBytes, overwrittenBytes, expirySamples, startWatermark, endWatermark, values);
+    }
+
+    /** Omits {@code largeValues}, which end the {@link RunDirectory}. */
     void writeTo(ByteWriter writer) {
         writer.writeVarLong(entryCount);
         writer.writeVarLong(tombstoneCount);
@@ -59,7 +65,8 @@ public record RunStatistics(
                         .map(index -> reader.readLong())
                         .toArray(),
                 isVersion3 ? UNKNOWN_WATERMARK : reader.readLong(),
-                isVersion3 ? UNKNOWN_WATERMARK : reader.readLong());
+                isVersion3 ? UNKNOWN_WATERMARK : reader.readLong(),
+ LargeValues.NONE);
     }
 
     static final class Builder {
@@ -70,6 +77,14 @@ public record RunStatistics(
         private long tombstoneCount;
         private long dataBytes;
         private long overwrittenBytes;
+        private long largeEntryCount;
+        private long largeBytes;
+        private long removedBytes;
+
+        void addRemovedBytes(long byteCount) {
+            removedBytes += byteCount;
+            overwrittenBytes += byteCount;
+        }
 
         void addOverwrittenBytes(long byteCount) {
             overwrittenBytes += byteCount;
@@ -79,6 +94,10 @@ public record RunStatistics(
             entryCount++;
             tombstoneCount += isTombstone ? 1 : 0;
             dataBytes += entryBytes;
+            if (!isTombstone && entryBytes >= KeySample.SMALL_CELL_BYTES) {
+                largeEntryCount++;
+                largeBytes += entryBytes;
+            }
             // Sample i describes byte (i + 1) * strideBytes.
             while ((sampleCount + 1) * strideBytes <= dataBytes) {
                 samples[sampleCount++] = expiry;
@@ -97,7 +116,7 @@ public record RunStatistics(
             long[] quantiles = new long[QUANTILE_COUNT];
             Arrays.setAll(quantiles, index -> samples[(2 * index + 1) * sampleCount / (2 * QUANTILE_COUNT)]);
             return new RunStatistics(
-                    entryCount, tombstoneCount, dataBytes, overwrittenBytes, quantiles, startWatermark, endWatermark);
+                    entryCount, tombstoneCount, dataBytes, overwrittenBytes, quantiles, startWatermark, endWatermark, new LargeValues(largeEntryCount, largeBytes, removedBytes));
         }
     }
 }

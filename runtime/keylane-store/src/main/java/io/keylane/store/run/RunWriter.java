@@ -69,6 +69,11 @@ public final class RunWriter {
         statistics.addOverwrittenBytes(byteCount);
     }
 
+    /** Adds to the estimate of the large values in older runs that this run's tombstones and smaller values hide. */
+    public void addRemovedBytes(long byteCount) {
+        statistics.addRemovedBytes(byteCount);
+    }
+
     /** Adds a tombstone for the current key of {@code source}. */
     public void addTombstone(SortedCursor source, long hash) {
         int start = writeKey(source, hash, 1);

@@ -191,17 +191,26 @@ final class MergeSpaceTest {
         assertThat(scanShard(store, 0)).hasSize(20_000);
     }
 
-    @KnownIssue("A value counts as overwriting one of its own size.")
-    @Test
-    void failsToReclaimLargeValuesThatSmallOnesReplace() {
-        overwriteValues(store);
-        Segment replacements = new Segment();
-        IntStream.range(0, KEY_COUNT).forEach(index -> replacements.put("key-" + index, "v"));
-        store.applySegment(0, createPosition(++epoch), replacements.encode());
+    @ParameterizedTest(name = "replacementBytes={0}, smallCount={1}")
+    @CsvSource({"1, 0", "1, 20000", "2000, 0"})
+    void reclaimsLargeValuesThatSmallOnesReplace(int replacementBytes, int smallCount) {
+        Segment values = createOverwrites(0, KEY_COUNT);
+        IntStream.range(0, smallCount).forEach(index -> values.put("small-" + index, "v"));
+        store.applySegment(0, createPosition(epoch), values.encode());
         store.requestFlush();
+        runtime.runFor(Duration.ofSeconds(2));
+        store.close();
+        MeterRegistry newMeters = new SimpleMeterRegistry();
+        LsmStateStore reopenedStore = openStore(disk, newMeters);
+
+        Segment replacements = new Segment();
+        IntStream.range(0, KEY_COUNT).forEach(index -> replacements.put("key-" + index, "v".repeat(replacementBytes)));
+        reopenedStore.applySegment(0, createPosition(++epoch), replacements.encode());
+        reopenedStore.requestFlush();
         runtime.runFor(Duration.ofSeconds(30));
 
-        assertThat(getUsedBytes(meters)).isGreaterThan(LIVE_BYTES);
+        assertThat(getUsedBytes(newMeters)).isLessThan(LIVE_BYTES / 2.0);
+        assertThat(scanShard(reopenedStore, 0)).hasSize(KEY_COUNT + smallCount);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.keylane.store.run;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
@@ -30,10 +29,14 @@ public final class EarlierRunFormat {
     private static RunPage convertFirstPage(RunPage page) {
         List<byte[]> parts = new ArrayList<>(page.parts());
         int salt = RunParts.getSalt(page.runId());
-        RunDirectory directory = RunDirectory.readFrom(new ByteReader(parts.get(0)), salt);
+        RunDirectory directory = RunDirectory.readFrom(parts.get(0), page.directoryBytes(), salt);
         ByteWriter writer = new ByteWriter();
-        int hashBytes = (directory.tables().length + 1) * Long.BYTES;
-        writer.writeBytes(parts.get(0), 1, page.directoryBytes() - 1 - hashBytes - Checksums.BYTES);
+        ByteWriter largeValues = new ByteWriter();
+        if (!directory.statistics().largeValues().equals(LargeValues.NONE)) {
+            directory.statistics().largeValues().writeTo(largeValues);
+        }
+        int laterFieldBytes = (directory.tables().length + 1) * Long.BYTES + largeValues.getSize();
+        writer.writeBytes(parts.get(0), 1, page.directoryBytes() - 1 - laterFieldBytes - Checksums.BYTES);
         Checksums.appendChecksum(writer, 0, salt);
         int directoryBytes = writer.getSize();
         writer.writeBytes(parts.get(0), page.directoryBytes(), parts.get(0).length - page.directoryBytes());

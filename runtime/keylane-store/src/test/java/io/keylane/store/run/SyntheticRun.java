@@ -101,7 +101,7 @@ public final class SyntheticRun {
                         createIndex(sectionCount, KEY_CLASS_COUNT, 0),
                         new long[(int) (sampleCount / BloomFilter.KEYS_PER_WORD + 2) & ~1],
                         layout.sampleShift(),
-                        new RunStatistics(entryCount, 0, dataBytes, 0, expiries, 0, 1000),
+                        new RunStatistics(entryCount, 0, dataBytes, 0, expiries, 0, 1000, LargeValues.NONE),
                         new long[tableCount],
                         OptionalLong.of(0))
                 .writeTo(writer);

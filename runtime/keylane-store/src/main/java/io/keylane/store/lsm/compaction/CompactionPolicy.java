@@ -171,18 +171,16 @@ public final class CompactionPolicy {
         return choice.purpose() == Purpose.RUN_COUNT && runCount < MAX_DEFERRED_RUN_COUNT;
     }
 
-    /** Returns whether expired entries, and the entries that tombstones hide, take too much of the space. */
+    /** Returns whether expired entries, and the entries that tombstones or much smaller values hide, take too much of the space. */
     public static boolean hasExcessGarbage(List<RunStatistics> runs, long watermark) {
         return !runs.isEmpty()
                 && Math.max(estimateGarbageBytes(runs, watermark), (double) sumRemovedLargeBytes(runs))
                         >= MAX_GARBAGE_FRACTION * sumDataBytes(runs);
     }
 
-    /** A run's values replace about their own size, so what it hides beyond that is {@link RemovedValues}. */
     private static long sumRemovedLargeBytes(List<RunStatistics> runs) {
         return runs.stream()
-                .filter(run -> run.tombstoneCount() > 0)
-                .mapToLong(run -> Math.max(0, run.overwrittenBytes() - run.dataBytes()))
+                .mapToLong(run -> run.largeValues().removedBytes())
                 .sum();
     }
 

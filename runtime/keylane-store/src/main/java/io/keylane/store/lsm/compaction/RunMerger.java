@@ -66,7 +66,7 @@ public final class RunMerger {
         this.context = context;
         this.shard = shard;
         this.olderRuns = olderRuns;
-        removedValues = new RemovedValues(shard, null);
+        removedValues = new RemovedValues(shard, null, olderRuns);
         hasForeignSamples = Arrays.stream(olderRuns).anyMatch(Run::hasForeignFilters);
         this.startWatermark = startWatermark;
         this.endWatermark = endWatermark;
@@ -136,7 +136,7 @@ public final class RunMerger {
                 TimePartitions.findStartWatermark(inputs),
                 inputs.get(0).endWatermark(),
                 scratch);
-        merger.removedValues = new RemovedValues(merge.shard(), merge.inputs().get(inputs.size() - 1));
+        merger.removedValues = new RemovedValues(merge.shard(), merge.inputs().get(inputs.size() - 1), merge.olderRuns());
         merger.hidingSources = Set.copyOf(sources.subList(0, merge.hidingRuns().size()));
         return merger;
     }
@@ -200,6 +200,9 @@ public final class RunMerger {
             if (hasForeignSamples || KeySample.getWeight(hash, entry.getCellLength(), 0) != 0) {
                 writer.addOverwrittenBytes((long) findSampleWeight(entry, hash) * entryBytes);
             }
+            if (removedValues.mayReplaceLargeValue(entry.getCellLength())) {
+                writer.addRemovedBytes(removedValues.estimateRemovedBytes(entry, hash, entry.getCellLength()));
+            }
             return;
         }
         workBytes += DROPPED_ENTRY_WORK_BYTES;
@@ -212,7 +215,7 @@ public final class RunMerger {
         if (keepsTombstones || mayContainKey(olderRuns, entry, hash)) {
             // A deleted or expired entry must go on hiding older values of its key.
             writer.addTombstone(entry, hash);
-            writer.addOverwrittenBytes(keepsTombstones ? 0 : removedValues.estimateRemovedBytes(entry, hash));
+            writer.addRemovedBytes(keepsTombstones ? 0 : removedValues.estimateRemovedBytes(entry, hash, 0));
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.state.State;
 import io.keylane.store.lsm.compaction.CompactionPolicy.Choice;
 import io.keylane.store.lsm.compaction.CompactionPolicy.Purpose;
+import io.keylane.store.run.LargeValues;
 import io.keylane.store.run.RunStatistics;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +30,7 @@ class CompactionPolicyTest {
                 overwrittenBytes,
                 new long[] {expiry},
                 RunStatistics.UNKNOWN_WATERMARK,
-                0);
+                0, LargeValues.NONE);
     }
 
     /** Returns the run of the flushes after {@code start} through {@code end}. A flush takes one unit of time. */
@@ -38,7 +39,7 @@ class CompactionPolicyTest {
                 .map(index -> ttl == State.NO_EXPIRY ? ttl : ttl + start + 1 + (end - start) * (2 * index + 1) / 34)
                 .toArray();
         long dataBytes = (end - start) * FLUSH_BYTES;
-        return new RunStatistics(dataBytes / 50, 0, dataBytes, 0, expiries, start, end);
+        return new RunStatistics(dataBytes / 50, 0, dataBytes, 0, expiries, start, end, LargeValues.NONE);
     }
 
     /** Returns the bytes that the flush and its merges write. */
