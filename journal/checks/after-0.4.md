@@ -23,7 +23,6 @@ The 22 controls of leaks and security pass there; other controls ran only on the
 - listed-8's script missed its moment, so only a simulation shows the fix. The script of savepoints-7 no longer interrupts its savepoint; `BucketRaceTest` forces that race.
 - endpoints-12's script passed without a failing writer, so it did not exercise the fix. Variants with a lower quota did.
 - The controls of operator-3 and endpoints-12's quota case did not run.
-- `core/random_operations.py --seed=731` reports a bug, because its model still expects a longer TTL to discard a new entry.
 
 ## Not done
 

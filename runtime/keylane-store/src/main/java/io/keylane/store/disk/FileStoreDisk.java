@@ -266,7 +266,8 @@ public final class FileStoreDisk implements StoreDisk {
         try {
             for (String name : MANIFEST_NAMES) {
                 Path temporaryPath = directory.resolve(name + ".tmp");
-                try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                try (FileChannel channel =
+                        FileChannel.open(temporaryPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                     writeFully(channel, 0, manifest, 0, manifest.length);
                     channel.truncate(manifest.length);
                     channel.force(true);

@@ -40,7 +40,15 @@ public record RunStatistics(
     }
 
     RunStatistics withLargeValues(LargeValues values) {
-        return new RunStatistics(entryCount, tombstoneCount, dataBytes, overwrittenBytes, expirySamples, startWatermark, endWatermark, values);
+        return new RunStatistics(
+                entryCount,
+                tombstoneCount,
+                dataBytes,
+                overwrittenBytes,
+                expirySamples,
+                startWatermark,
+                endWatermark,
+                values);
     }
 
     /** Omits {@code largeValues}, which end the {@link RunDirectory}. */
@@ -66,7 +74,7 @@ public record RunStatistics(
                         .toArray(),
                 isVersion3 ? UNKNOWN_WATERMARK : reader.readLong(),
                 isVersion3 ? UNKNOWN_WATERMARK : reader.readLong(),
- LargeValues.NONE);
+                LargeValues.NONE);
     }
 
     static final class Builder {
@@ -116,7 +124,14 @@ public record RunStatistics(
             long[] quantiles = new long[QUANTILE_COUNT];
             Arrays.setAll(quantiles, index -> samples[(2 * index + 1) * sampleCount / (2 * QUANTILE_COUNT)]);
             return new RunStatistics(
-                    entryCount, tombstoneCount, dataBytes, overwrittenBytes, quantiles, startWatermark, endWatermark, new LargeValues(largeEntryCount, largeBytes, removedBytes));
+                    entryCount,
+                    tombstoneCount,
+                    dataBytes,
+                    overwrittenBytes,
+                    quantiles,
+                    startWatermark,
+                    endWatermark,
+                    new LargeValues(largeEntryCount, largeBytes, removedBytes));
         }
     }
 }

@@ -57,7 +57,8 @@ class FileStoreDiskTest {
                 disk.replaceManifest(manifest);
 
                 assertThat(disk.readManifests()).containsExactly(manifest, manifest);
-                assertThat(Files.isSameFile(link, directory.resolve("manifest"))).isTrue();
+                assertThat(Files.isSameFile(link, directory.resolve("manifest")))
+                        .isTrue();
             }
         }
     }

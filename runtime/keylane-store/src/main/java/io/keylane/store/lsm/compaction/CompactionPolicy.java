@@ -179,9 +179,7 @@ public final class CompactionPolicy {
     }
 
     private static long sumRemovedLargeBytes(List<RunStatistics> runs) {
-        return runs.stream()
-                .mapToLong(run -> run.largeValues().removedBytes())
-                .sum();
+        return runs.stream().mapToLong(run -> run.largeValues().removedBytes()).sum();
     }
 
     private static double estimateGarbageBytes(List<RunStatistics> runs, long watermark) {

@@ -77,7 +77,9 @@ final class MergeSpace {
         long spareBytes = current.diskFreeBytes() - committer.getManifestBytes() - MANIFEST_MARGIN_BYTES;
         return spareBytes < 0 && !committer.hasCommitted()
                 ? spareBytes
-                : Math.max(0, spareBytes) / 4 * 3 + current.getUsableBytes() - (writtenBytes.get() - current.writtenBytes());
+                : Math.max(0, spareBytes) / 4 * 3
+                        + current.getUsableBytes()
+                        - (writtenBytes.get() - current.writtenBytes());
     }
 
     /**

@@ -31,7 +31,8 @@ final class RemovedValues {
         maxReplacementBytes = Arrays.stream(olderRuns)
                 .map(Run::getStatistics)
                 .filter(run -> run.largeValues().dataBytes() > MIN_LARGE_FRACTION * run.dataBytes())
-                .mapToLong(run -> run.largeValues().dataBytes() / run.largeValues().entryCount() / MIN_SIZE_RATIO)
+                .mapToLong(
+                        run -> run.largeValues().dataBytes() / run.largeValues().entryCount() / MIN_SIZE_RATIO)
                 .max()
                 .orElse(0);
         this.shard = shard;

@@ -136,7 +136,8 @@ public final class RunMerger {
                 TimePartitions.findStartWatermark(inputs),
                 inputs.get(0).endWatermark(),
                 scratch);
-        merger.removedValues = new RemovedValues(merge.shard(), merge.inputs().get(inputs.size() - 1), merge.olderRuns());
+        merger.removedValues =
+                new RemovedValues(merge.shard(), merge.inputs().get(inputs.size() - 1), merge.olderRuns());
         merger.hidingSources = Set.copyOf(sources.subList(0, merge.hidingRuns().size()));
         return merger;
     }

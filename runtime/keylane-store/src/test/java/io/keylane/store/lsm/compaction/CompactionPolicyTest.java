@@ -30,7 +30,8 @@ class CompactionPolicyTest {
                 overwrittenBytes,
                 new long[] {expiry},
                 RunStatistics.UNKNOWN_WATERMARK,
-                0, LargeValues.NONE);
+                0,
+                LargeValues.NONE);
     }
 
     /** Returns the run of the flushes after {@code start} through {@code end}. A flush takes one unit of time. */
