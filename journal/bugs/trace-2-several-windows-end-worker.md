@@ -25,10 +25,14 @@ On real processes, those eight windows now give exact results without a restart.
 | Abort the callback, and repeat it later | It may have changed objects that it shares with its body. |
 | End the attempt, as for [large writes](known-39-several-large-records.md) | Reads are released without a checkpoint, so waiting suffices. |
 | Let the oldest holder continue | After its release, a blocked one would grow beside a larger, younger one. |
-| Block for a holder that waits for a scan | It may need the `LargeReadPermit` of the blocked thread. |
+| Block every thread for a holder that waits for a scan | It may need the `LargeReadPermit` of the blocked thread. |
 
-**What remains.** Each task's oldest reader of a page is never paused, and no thread blocks for a holder that waits for a scan. So callbacks that combine a page with nearly a heap of point reads can still overlap on several tasks.
+**Third fix.** Each task's oldest reader of a page was never paused, and no thread blocked for a holder that waited for a scan. So callbacks with a page and many point reads still overlapped on all tasks.
+Both exceptions assumed that any scan may wait for any other. A scan waits only for the oldest reservation of its task, and for the holder of the worker's `LargeReadPermit`.
+So while the worker's budget is exhausted, only these continue: the permit's holder and its thread, and the oldest reservation of a task in which a large reader waits for a scan.
+Such a reader can still grow beside the one that waits for it, but their number no longer follows the task count.
 
-**Test.** `PointReadLimitTest`: before the second fix, six cases held 16,000 to 52,000 reads of a heap of 8,000. `PointReadBudgetTest` covers the blocking. `failsToBoundReadsOfOneLargeRecordPerTaskThatHoldsPage` is the expected failure.
+**Test.** `PointReadLimitTest`: before the second fix, six cases held 16,000 to 52,000 reads of a heap of 8,000. `boundsReadsOfOneLargeRecordPerTaskThatHoldsPage`, the former expected failure, fails without the third.
+`PointReadBudgetTest` covers the blocking. The third fix has not run on real processes.
 
 **Cost.** A volatile read per callback, and a set entry per invocation with 16 reads. Large windows fire one after another, and cheap keys of all tasks wait for them. Not measured.

@@ -28,6 +28,10 @@ public final class LargeReadPermit {
         return holder == budget;
     }
 
+    synchronized @Nullable ScanBudget findHolder() {
+        return holder;
+    }
+
     /** Ends the wait or the permit of {@code budget}. */
     synchronized void release(ScanBudget budget) {
         waiters.remove(budget);

@@ -1,8 +1,10 @@
 package io.keylane.engine.collection;
 
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,9 @@ public final class ScanBudget {
     /**
      * @param minBytes the entries of one reservation that need the permit
      * @param onChange must lead to {@link #admitWaiters} on the task's loop; any thread may call it
+     * @param isOwnThread the ownership check of the task's loop
      */
-    public record PermitAccess(LargeReadPermit permit, int attempt, long minBytes, Runnable onChange) {}
+    public record PermitAccess(LargeReadPermit permit, int attempt, long minBytes, Runnable onChange, BooleanSupplier isOwnThread) {}
 
     private record Waiter(Reservation reservation, Runnable onAdmitted) {}
 
@@ -124,6 +127,18 @@ public final class ScanBudget {
         if (permitAccess != null) {
             permitAccess.permit().release(this);
         }
+    }
+
+    /** Returns whether the scans of other tasks may wait for the oldest reservation. */
+    public boolean hasPermit() {
+        return permitAccess != null && permitAccess.permit().findHolder() == this;
+    }
+
+    /** Returns whether any task of the calling thread has the permit. */
+    public boolean isPermitOnCurrentThread() {
+        ScanBudget holder = permitAccess == null ? null : permitAccess.permit().findHolder();
+        return holder != null
+                && Objects.requireNonNull(holder.permitAccess).isOwnThread().getAsBoolean();
     }
 
     /** Returns the memory of the entries for which the task has requested the permit. */

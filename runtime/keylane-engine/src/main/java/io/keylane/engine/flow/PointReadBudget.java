@@ -14,8 +14,8 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Thread-safe. While the budget is not exhausted, {@link #tryAwaitRelease} costs one volatile read.
  *
- * <p>Invariant: the thread of the largest independent holder never blocks. So all waits end. A holder that waits for a scan is not
- * independent, because it may need the {@code LargeReadPermit} of a blocked thread.
+ * <p>Invariant: the thread of the largest holder never blocks. While that holder waits for a scan, neither does the thread with the
+ * {@code LargeReadPermit}, which is all that a scan can need from another thread. So all waits end.
  */
 public final class PointReadBudget {
     private record Holding(BooleanSupplier isOwnThread, long readCount, boolean awaitsScan) {}
@@ -51,10 +51,10 @@ public final class PointReadBudget {
         }
     }
 
-    /** Blocks while the budget is exhausted and the largest independent holder belongs to another thread. */
-    public synchronized void awaitCapacity() {
+    /** Blocks while the budget is exhausted and the largest holder belongs to another thread. {@code hasPermit} concerns the calling thread. */
+    public synchronized void awaitCapacity(boolean hasPermit) {
         try {
-            while (isExhausted() && isLargestHolderOnOtherThread()) {
+            while (isExhausted() && mustAwaitLargestHolder(hasPermit)) {
                 wait();
             }
         } catch (InterruptedException exception) {
@@ -74,11 +74,10 @@ public final class PointReadBudget {
         }
     }
 
-    private boolean isLargestHolderOnOtherThread() {
+    private boolean mustAwaitLargestHolder(boolean hasPermit) {
         return holdingsByHolder.values().stream()
-                .filter(holding -> !holding.awaitsScan())
                 .max(Comparator.comparingLong(Holding::readCount))
-                .filter(holding -> !holding.isOwnThread().getAsBoolean())
+                .filter(holding -> !holding.isOwnThread().getAsBoolean() && !(hasPermit && holding.awaitsScan()))
                 .isPresent();
     }
 

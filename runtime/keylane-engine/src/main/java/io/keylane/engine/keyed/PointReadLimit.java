@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Bounds the point reads that the callbacks of a task hold together. A callback requests them after its admission, so above the
  * task's share or the worker's {@link PointReadBudget}, only the oldest charged invocation and those that exceed the share
  * alone may continue. They own their keys, and depend on another key only through the {@link ScanBudget}, whose oldest
- * reservation therefore continues too.
+ * reservation therefore continues too, unless only the worker's budget is exhausted and none of its holders can depend on it.
  *
  * <p>Thread ownership: the task's loop.
  */
@@ -56,7 +56,7 @@ final class PointReadLimit {
             return false;
         }
         Object pauseKey = getPauseKey(invocation);
-        if (pauseKey.equals(findOldestChargedKey()) || pauseKey.equals(scanBudget.findOldestReservation())) {
+        if (pauseKey.equals(findOldestChargedKey()) || pauseKey.equals(findRequiredReservation())) {
             return false;
         }
         pausedQueues.put(pauseKey, queue);
@@ -67,7 +67,7 @@ final class PointReadLimit {
     void countRead(Invocation invocation) {
         if (invocation.pointReadCount > maxReadCount && invocation.pointReadCount % READS_PER_UPDATE == 0) {
             holdLargeReads(invocation);
-            workerBudget.awaitCapacity();
+            workerBudget.awaitCapacity(scanBudget.isPermitOnCurrentThread());
         }
     }
 
@@ -102,7 +102,7 @@ final class PointReadLimit {
         }
         if (mustPause()) {
             resumeQueue(findOldestChargedKey(), readyQueues);
-            resumeQueue(scanBudget.findOldestReservation(), readyQueues);
+            resumeQueue(findRequiredReservation(), readyQueues);
             return;
         }
         Iterator<KeyQueue> iterator = pausedQueues.values().iterator();
@@ -130,6 +130,19 @@ final class PointReadLimit {
                 : getPauseKey(chargedInvocations.iterator().next());
     }
 
+    /** While the worker's budget is exhausted, a reservation must continue only if a scan of one of its holders may wait for it. */
+    private @Nullable Object findRequiredReservation() {
+        return !workerBudget.tryAwaitRelease(onRelease)
+                        || scanBudget.hasPermit()
+                        || largeReaders.stream().anyMatch(PointReadLimit::awaitsScan)
+                ? scanBudget.findOldestReservation()
+                : null;
+    }
+
+    private static boolean awaitsScan(Invocation invocation) {
+        return invocation.deferredWork != null && invocation.deferredWork.awaitsScan();
+    }
+
     private void resumeQueue(@Nullable Object pauseKey, ArrayDeque<KeyQueue> readyQueues) {
         KeyQueue queue = pausedQueues.remove(pauseKey);
         if (queue != null) {
@@ -147,6 +160,6 @@ final class PointReadLimit {
                 invocation,
                 listener.createOwnershipCheck(),
                 invocation.pointReadCount,
-                invocation.deferredWork != null && invocation.deferredWork.awaitsScan());
+                awaitsScan(invocation));
     }
 }

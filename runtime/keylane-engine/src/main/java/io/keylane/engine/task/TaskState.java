@@ -127,7 +127,7 @@ final class TaskState {
                 Math.min(context.limits().pendingRecordBytes(), budget.getTaskBytes()), budget.getMaxPageBytes());
         scanBudget.setPermitAccess(new ScanBudget.PermitAccess(
                 budget.getLargeReadPermit(), context.assignment().attempt(), budget.getTaskBytes(), () -> context.loop()
-                        .execute(onProgress)));
+                        .execute(onProgress), context.loop().createOwnershipCheck()));
         return scanBudget;
     }
 }

@@ -13,19 +13,29 @@ class PointReadBudgetTest {
     @Test
     void blocksSmallerHolderOfOtherThreadUntilRelease() throws InterruptedException {
         holdReads("large", 90, false);
-        Thread thread = startBlockedHolder();
+        Thread thread = startBlockedHolder(false);
 
         holdReads("large", 1000, false);
-        budget.awaitCapacity();
+        budget.awaitCapacity(false);
         budget.releaseReads("large");
 
         thread.join();
     }
 
     @Test
-    void unblocksThreadIfLargestHolderAwaitsScan() throws InterruptedException {
+    void blocksThreadWithoutPermitWhileLargestHolderAwaitsScan() throws InterruptedException {
+        holdReads("large", 90, true);
+        Thread thread = startBlockedHolder(false);
+
+        budget.releaseReads("large");
+
+        thread.join();
+    }
+
+    @Test
+    void unblocksThreadWithPermitIfLargestHolderAwaitsScan() throws InterruptedException {
         holdReads("large", 90, false);
-        Thread thread = startBlockedHolder();
+        Thread thread = startBlockedHolder(true);
 
         holdReads("large", 90, true);
 
@@ -48,10 +58,10 @@ class PointReadBudgetTest {
         assertThat(notificationCount).hasValue(1);
     }
 
-    private Thread startBlockedHolder() throws InterruptedException {
+    private Thread startBlockedHolder(boolean hasPermit) throws InterruptedException {
         Thread thread = new Thread(() -> {
             holdReads("small", 20, false);
-            budget.awaitCapacity();
+            budget.awaitCapacity(hasPermit);
         });
         thread.start();
         while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {

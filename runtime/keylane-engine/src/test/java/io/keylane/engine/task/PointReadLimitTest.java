@@ -1,7 +1,6 @@
 package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.Callback;
@@ -10,7 +9,6 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
-import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,16 +98,27 @@ class PointReadLimitTest {
         assertThat(peakReadCount).isLessThanOrEqualTo(HEAP_READ_COUNT / 2);
     }
 
-    @KnownIssue("trace-2: each task's oldest reader of a page continues, because other scans may wait for its memory.")
     @Test
-    void failsToBoundReadsOfOneLargeRecordPerTaskThatHoldsPage() {
+    void boundsReadsOfOneLargeRecordPerTaskThatHoldsPage() {
         firstRequests = context -> context.readPage(MAP, 1);
         otherRequests = context -> context.callAsync(call, "");
 
         runRecords(4, HEAP_READ_COUNT / 2);
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(peakReadCount).isLessThanOrEqualTo(HEAP_READ_COUNT));
+        assertThat(peakReadCount).isLessThanOrEqualTo(HEAP_READ_COUNT / 2);
+    }
+
+    /** With a budget of one byte, each scan waits for the older ones of its task. */
+    @ParameterizedTest(name = "effectBytes={0}")
+    @ValueSource(longs = {1_000_000_000, 4})
+    void boundsReadsOfOneLargeRecordPerTaskBetweenTwoScans(long budgetBytes) {
+        effectBytes = budgetBytes;
+        firstRequests = context -> context.readPage(MAP, 1);
+        otherRequests = context -> context.readPage(MAP, 100);
+
+        runRecords(4, HEAP_READ_COUNT / 2);
+
+        assertThat(peakReadCount).isLessThanOrEqualTo(HEAP_READ_COUNT);
     }
 
     @Test
