@@ -6,7 +6,7 @@
 
 **Fix.** Each fragment measures its output per byte of input (`ChainedOutput`). `FragmentCredits` divides the credit of a later exchange by that, and gives the sources the lowest result.
 
-**What remains.** Each task that reads a partition may emit one record per checkpoint while there is credit, and a window holds at least 8 records. So an operator that needs about a second per record can still exceed
+**What remained.** Each task that reads a partition may emit one record per checkpoint while there is credit, and a window holds at least 8 records. So an operator that needs about a second per record can still exceed
 `checkpoint.timeout`. A task measures the ratio on its own keys, so it misjudges output that only another task's keys cause; an exhausted exchange still pauses it.
 
 It was worse than that estimate. With one key in the chained operator, the longest gap between checkpoints was 9.5 s with one worker and 18.5 s with two for calls of 500 ms, and 25 s and 20 s for 900 ms, in simulated time.
@@ -28,7 +28,22 @@ An untested explanation: `SlowKeys` forgets a key whose queue runs empty, which 
 
 Calls of 900 ms still give 9.9 s, without a rollback. The first epochs admit about 20 records before any is measured. The slow key still makes one call after another, and a backlog with 5% of calls of 100 ms took 19.6 s instead of 19.5 s.
 
-**Test.** `BackpressureScenarioTest.declinesNoCheckpointBehindSlowChainedOperator` and `completesCheckpointsInTimeBehindChainedCallsOfHalfSecond`, the former expected failure.
-`failsToCompleteCheckpointsInTimeBehindChainedCallsOfAlmostOneSecond` shows the rest.
+**Third fix.** A trace of the records in each checkpoint showed two causes. The first epochs had 16 to 20 records, from the initial grants. Later, two epochs each used the window of 4 records, and a timeout merged them into one of 10 or 11.
 
-**Cost.** The sources of a chained job also follow the growth of the later operators' limits. The effect on throughput is not measured.
+- A later exchange starts with a window of one record. In a flow with external calls, it then grows with the finished records, up to 16.
+- `ChainedKeyLimit` measures the time per record while records wait for their key. A slow key's window has what it finishes in 1 s, and that measurement keeps the key known although its queue is now too short for `SlowKeys`.
+
+| Records in the first and in the largest later checkpoint, with calls of 900 ms | One worker | Two workers |
+|---|---|---|
+| Before | 16, 11 | 20, 11 |
+| With the measured window | 6, 2 | 8, 4 |
+| Also with the initial window | 2, 2 | 4, 4 |
+
+110 calls took 98.3 s instead of 99.0 s with two workers, so the key stays busy.
+
+**What remains.** Each task that reads a partition may add one record to an epoch, so a checkpoint takes one call per such task. Less needs the tasks of all workers to take turns, as behind [the admission token](record-2-token-throttles-job.md), which holds back their watermarks.
+
+**Test.** `BackpressureScenarioTest.declinesNoCheckpointBehindSlowChainedOperator` and `completesEachCheckpointInTimeBehindSlowChainedKey`, the former expected failure, which now includes the first checkpoint.
+`failsToCompleteCheckpointsInTimeIfManyTasksFeedSlowChainedKey` shows the rest.
+
+**Cost.** The sources of a chained job also follow the growth of the later operators' limits, which now starts at one record instead of eight. The effect on throughput is not measured.

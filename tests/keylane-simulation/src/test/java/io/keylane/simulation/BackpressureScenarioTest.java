@@ -424,16 +424,18 @@ class BackpressureScenarioTest {
         assertThat(getAttempt()).isEqualTo(1);
     }
 
-    @Test
-    void completesCheckpointsInTimeBehindChainedCallsOfHalfSecond() {
-        assertThat(measureGapBehindChainedCalls(Duration.ofMillis(500))).isLessThan(Duration.ofSeconds(5));
+    @ParameterizedTest(name = "callMillis={0} workerCount={1}")
+    @CsvSource({"500,2", "900,1", "900,2"})
+    void completesEachCheckpointInTimeBehindSlowChainedKey(int callMillis, int workerCount) {
+        assertThat(measureGapBehindChainedCalls(Duration.ofMillis(callMillis), workerCount, PARTITION_COUNT))
+                .isLessThan(Duration.ofSeconds(5));
         assertThat(getAttempt()).isEqualTo(1);
     }
 
-    @KnownIssue("known-43: each task that reads a partition may add a record to each epoch in flight.")
+    @KnownIssue("known-43: each task that reads a partition may add a record to an epoch.")
     @Test
-    void failsToCompleteCheckpointsInTimeBehindChainedCallsOfAlmostOneSecond() {
-        Duration gap = measureGapBehindChainedCalls(Duration.ofMillis(900));
+    void failsToCompleteCheckpointsInTimeIfManyTasksFeedSlowChainedKey() {
+        Duration gap = measureGapBehindChainedCalls(Duration.ofMillis(900), 4, 8);
 
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(gap).isLessThan(Duration.ofSeconds(5)));
@@ -455,12 +457,15 @@ class BackpressureScenarioTest {
         assertThat(getAttempt()).isEqualTo(2);
     }
 
-    private Duration measureGapBehindChainedCalls(Duration chainedCallTime) {
+    private Duration measureGapBehindChainedCalls(Duration chainedCallTime, int workerCount, int partitionCount) {
         callTime = chainedCallTime;
+        cluster = new CustomJobCluster(new ScriptedFunction(), partitionCount, StorageSettings.DEFAULT, CoordinatorSettings.Checkpoints.DEFAULTS, partitionCount);
         cluster.chainedFunction = new ScriptedFunction();
-        appendRecords(5000, "key-", "emit:call");
-        startWorkers(2);
-        cluster.runUntil(() -> callCount >= 40);
+        for (int index = 0; index < 5000; index++) {
+            cluster.input.appendRecord(index % partitionCount, new Event("key-" + index % 2000, 0, "emit:call"));
+        }
+        startWorkers(workerCount);
+        cluster.runUntil(() -> callCount > 0);
         return measureLongestCheckpointGap(() -> callCount >= 110);
     }
 

@@ -118,6 +118,10 @@ public final class InputFlow {
         return roundFinishedCount;
     }
 
+    long getRoundBlockedCount() {
+        return roundBlockedCount;
+    }
+
     /** Returns the bytes of large values that were read since the flow was last near its limit or below it. */
     public long getBurstFetchedBytes() {
         return burstFetchedBytes;

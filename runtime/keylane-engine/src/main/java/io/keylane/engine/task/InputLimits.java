@@ -58,7 +58,7 @@ final class InputLimits {
             long replayLimit = parts.overloads.computeRecordLimit(flowIndex);
             long keyLimit = parts.keyMonitor.computeRecordLimit(flowIndex);
             if (isChainedInput(flow)) {
-                keyLimit = chainedKeyLimit.updateRecordLimit(keyLimit, flow);
+                keyLimit = chainedKeyLimit.updateRecordLimit(keyLimit, flow, nowNanos);
             }
             long slowRecordLimit = Math.min(keyLimit, flow.hasMadeCalls() ? callLimit : Long.MAX_VALUE);
             // Timers precede the sources, and so may claim the whole thread.

@@ -114,6 +114,8 @@ final class AttemptComponents {
             List<ExchangeReceiver> receivers = tasks.stream()
                     .map(task -> task.createReceiver(exchangeIndex))
                     .toList();
+            // The sources use the grants of a later exchange for two epochs before its tasks have measured a record.
+            long initialRecordCount = exchangeIndex > 0 ? 1 : context.replayMarks().computeInitialRecordCount(context.effectBudget());
             exchanges.add(new Exchange(
                     environment,
                     assignment,
@@ -124,7 +126,7 @@ final class AttemptComponents {
                     InputFlows.countSourceFlows(context.job().graphs().get(0)),
                     outputCreditBytes,
                     taskCount * settings.taskLimits().pendingRecordBytes(),
-                    context.replayMarks().computeInitialRecordCount(context.effectBudget()),
+                    initialRecordCount,
                     isElastic));
         }
         exchanges.get(0).connectTokenRing(largeRecords.getTokenRing());
