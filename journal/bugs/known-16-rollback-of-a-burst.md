@@ -46,3 +46,15 @@ The cap that saves a slow key's restart makes cheap records 34 times slower. No 
 What needs no checkpoint can wait instead: [large point reads](trace-2-several-windows-end-worker.md) now do. Large writes would have to be staged before their epoch has drained, which was not built.
 
 A burst of external calls on many keys [is rolled back too](broadcast-7-silent-service-stops-output.md).
+
+## Why backpressure alone cannot work
+
+This covers known-16, known-39 and record-2. Assume that a checkpoint holds exactly the input up to its offsets, that a record's cost is unknown until it has run, and that a job may apply record n + k of a partition before record n has finished.
+The last is what lets many keys wait for storage at once.
+
+1. Take two inputs that are equal except in the cost of records n to n + k - 1, which belong to one key. The job cannot distinguish them before it has run record n, so it applies record n + k in both.
+2. Unless that is undone, each later checkpoint includes record n + k, and so all k records before it.
+3. The next checkpoint thus takes k times the cost of one record, in time and in uncommitted bytes. Pausing the sources changes neither.
+
+So a bound on a checkpoint needs a small k, an undo, or checkpoints with unfinished records. The second attempt measured the first, the rollback is the second, and the third gives up exact offsets, as [elastic checkpoints](known4-16-lookup-lacks-logged-records.md) do.
+Staging writes early would bound the worker's heap, but not the checkpoint's time or the 256 MiB of a key group's segment. This does not show that the undo must restart all tasks, or that the token is the fastest way to approach the next large record.

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * {@code failedRecords} and the later records of their keys, and a second pass applies those once the first is committed.
  *
  * @param attempt that of the unaligned checkpoint
- * @param positions for each log shard of {@code vector}, in order, the number of its records after the cursors that the first pass has
- *     passed, or {@link #END_POSITION}
+ * @param positions for each flow, and within it each log shard of {@code vector}, the number of its records after the cursors that the first
+ *     pass has passed, or {@link #END_POSITION}. Each source is a flow. A replay that release 0.4.0 began has one for all.
  * @param failedRecords set only in an assignment
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
@@ -32,9 +32,27 @@ public record LogReplay(
     public record FailedRecord(String source, int partition, long offset) {}
 
     public static LogReplay createInitial(int attempt, EpochVector vector) {
-        int logCount =
-                vector.logShards().stream().mapToInt(shards -> shards.length).sum();
-        return new LogReplay(attempt, vector, new long[logCount], List.of(), List.of());
+        int flowCount = Math.max(1, vector.sourceNames().size());
+        return new LogReplay(attempt, vector, new long[flowCount * countLogShards(vector)], List.of(), List.of());
+    }
+
+    private static int countLogShards(EpochVector vector) {
+        return vector.logShards().stream().mapToInt(shards -> shards.length).sum();
+    }
+
+    public int countFlows() {
+        return positions.length / countLogShards(vector);
+    }
+
+    /** Returns the flows whose logged records are all applied, while those of another flow are not. */
+    public int[] listFinishedFlows() {
+        int shardCount = countLogShards(vector);
+        return isFirstPassFinished() || !deferredKeys.isEmpty()
+                ? new int[0]
+                : IntStream.range(0, countFlows())
+                        .filter(flow -> Arrays.stream(positions, flow * shardCount, (flow + 1) * shardCount)
+                                .allMatch(position -> position == END_POSITION))
+                        .toArray();
     }
 
     /** Returns the highest position of each log. */

@@ -459,7 +459,12 @@ class BackpressureScenarioTest {
 
     private Duration measureGapBehindChainedCalls(Duration chainedCallTime, int workerCount, int partitionCount) {
         callTime = chainedCallTime;
-        cluster = new CustomJobCluster(new ScriptedFunction(), partitionCount, StorageSettings.DEFAULT, CoordinatorSettings.Checkpoints.DEFAULTS, partitionCount);
+        cluster = new CustomJobCluster(
+                new ScriptedFunction(),
+                partitionCount,
+                StorageSettings.DEFAULT,
+                CoordinatorSettings.Checkpoints.DEFAULTS,
+                partitionCount);
         cluster.chainedFunction = new ScriptedFunction();
         for (int index = 0; index < 5000; index++) {
             cluster.input.appendRecord(index % partitionCount, new Event("key-" + index % 2000, 0, "emit:call"));

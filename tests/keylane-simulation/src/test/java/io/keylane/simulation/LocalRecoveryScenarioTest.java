@@ -228,6 +228,7 @@ class LocalRecoveryScenarioTest extends Scenario {
                 directive.keepsTasks(),
                 directive.holdsReplay(),
                 directive.sourceWatermarks(),
-                directive.permitsSecondPass());
+                directive.permitsSecondPass(),
+                new int[0]);
     }
 }

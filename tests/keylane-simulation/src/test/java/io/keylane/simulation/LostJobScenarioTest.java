@@ -437,7 +437,22 @@ final class LostJobScenarioTest {
 
     private void deliverDirectiveOfEarlierCluster(int attempt, CheckpointId completed) {
         var directive = new WorkerDirective(
-                99, 1, attempt, 0, completed, false, 7, "earlier", 0, new int[0], false, false, false, Map.of(), false);
+                99,
+                1,
+                attempt,
+                0,
+                completed,
+                false,
+                7,
+                "earlier",
+                0,
+                new int[0],
+                false,
+                false,
+                false,
+                Map.of(),
+                false,
+                new int[0]);
         cluster.simulation.getNetwork().deliverMessage("coordinator-0", "worker-0", directive);
     }
 

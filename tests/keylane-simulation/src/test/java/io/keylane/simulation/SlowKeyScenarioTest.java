@@ -83,14 +83,10 @@ class SlowKeyScenarioTest {
     }
 
     @KnownIssue(
-            "known4-15: a rollback cannot remove logged records, and no source runs before all of them are applied.")
+            "known4-15: a rollback cannot remove logged records, and their source does not run before all of them are applied.")
     @Test
     void failsToReadInputDuringElasticReplayOfSlowKey() {
-        cluster = new CustomJobCluster(
-                new CallingFunction(),
-                2,
-                StorageSettings.DEFAULT,
-                CoordinatorSettings.Checkpoints.DEFAULTS.withMode(CheckpointMode.ELASTIC));
+        cluster = createElasticCluster();
         startWorkers(2);
         appendRecords(cluster.input, 40_000, "fast");
         appendRecords(cluster.input, 40_000, "slow");
@@ -101,6 +97,88 @@ class SlowKeyScenarioTest {
 
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(cluster.countCommittedRecords()).isGreaterThan(committedCount));
+    }
+
+    @ParameterizedTest(name = "crashesWorker={0}")
+    @ValueSource(booleans = {false, true})
+    void readsOtherSourceDuringElasticReplayOfSlowKey(boolean crashesWorker) {
+        InputLog<CustomJobCluster.Event> otherInput = startSlowReplayBesideOtherSource();
+
+        for (int step = 0; step < 5; step++) {
+            appendRecords(otherInput, 2000, "fast");
+            if (crashesWorker && step == 2) {
+                startWorkers(1);
+            }
+            long endOffset = otherInput.getEndOffset(0);
+            cluster.simulation.runUntil(() -> getCommittedOffset("second-input") == endOffset, Duration.ofSeconds(10));
+        }
+
+        assertThat(cluster.getJobRecord().isReplaying()).isTrue();
+        long slowOffset = getCommittedOffset("input");
+        cluster.simulation.runUntil(
+                () -> !cluster.getJobRecord().isReplaying() || getCommittedOffset("input") != slowOffset,
+                Duration.ofMinutes(5));
+        assertThat(getCommittedOffset("input")).isEqualTo(slowOffset);
+    }
+
+    @Test
+    void pausesOtherSourceForStopDuringElasticReplay() {
+        InputLog<CustomJobCluster.Event> otherInput = startSlowReplayBesideOtherSource();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        CompletableFuture<?> stop = cluster.getLeader().stopJob(null);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        long otherOffset = getCommittedOffset("second-input");
+        appendRecords(otherInput, 2000, "fast");
+        cluster.simulation.runUntil(stop::isDone, Duration.ofMinutes(5));
+
+        assertThat(stop).isCompleted();
+        assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isTrue();
+        assertThat(getCommittedOffset("second-input")).isEqualTo(otherOffset);
+    }
+
+    @Test
+    void finishesElasticReplayAfterNewRecordOfOtherSourceFails() {
+        InputLog<CustomJobCluster.Event> otherInput = startSlowReplayBesideOtherSource();
+
+        otherInput.appendRecord(0, new CustomJobCluster.Event("poison", 0, ""));
+        cluster.runUntil(() -> cluster.getJobRecord().lifecycle().failure() != null
+                && cluster.getJobRecord().lifecycle().failure().source().equals("second-input"));
+
+        assertThat(cluster.getJobRecord().isReplaying()).isTrue();
+        assertThat(cluster.getJobRecord().storedLifecycle().replayFailureCount())
+                .isZero();
+        cluster.simulation.runUntil(() -> !cluster.getJobRecord().isReplaying(), Duration.ofMinutes(5));
+    }
+
+    /** Returns the other source, which has logged records too. */
+    private InputLog<CustomJobCluster.Event> startSlowReplayBesideOtherSource() {
+        cluster = createElasticCluster();
+        InputLog<CustomJobCluster.Event> otherInput = new InputLog<>(2);
+        cluster.secondInput = otherInput;
+        startWorkers(2);
+        appendRecords(otherInput, 60_000, "fast");
+        appendRecords(cluster.input, 40_000, "fast");
+        appendRecords(cluster.input, 40_000, "slow");
+        cluster.runUntil(
+                () -> cluster.getJobRecord() != null && cluster.getJobRecord().isReplaying());
+        return otherInput;
+    }
+
+    private CustomJobCluster createElasticCluster() {
+        return new CustomJobCluster(
+                new CallingFunction(),
+                2,
+                StorageSettings.DEFAULT,
+                CoordinatorSettings.Checkpoints.DEFAULTS.withMode(CheckpointMode.ELASTIC));
+    }
+
+    private long getCommittedOffset(String source) {
+        return cluster.getJobRecord().recoveryPoint().positions().stream()
+                .filter(position -> position.source().equals(source) && position.partition() == 0)
+                .findFirst()
+                .orElseThrow()
+                .offset();
     }
 
     /** A queue of up to 4 s is drained, and a longer one is rolled back. */
@@ -171,7 +249,9 @@ class SlowKeyScenarioTest {
         @Override
         public Callback<String> processRecord(String key, CustomJobCluster.Event event, StateReader reader) {
             return context -> {
-                if (key.startsWith("slow")) {
+                if (key.equals("poison")) {
+                    throw new ArithmeticException("Injected");
+                } else if (key.startsWith("slow")) {
                     CallFuture<String> response = context.callAsync(call, key);
                     context.continueWith(next -> next.emit(response.get()));
                 }

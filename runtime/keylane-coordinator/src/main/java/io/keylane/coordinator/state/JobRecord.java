@@ -252,6 +252,19 @@ public record JobRecord(
                         || !getReplayContext().failedRecords().isEmpty());
     }
 
+    /**
+     * Returns the flows whose sources may run beside the replay of the others. New input can fail the attempt, so none does after a failed
+     * record, or in the attempt whose failure would block the replay.
+     */
+    public int[] listResumedFlows() {
+        LogReplay replay = recoveryPoint.replay();
+        return replay != null
+                        && getReplayContext().failedRecords().isEmpty()
+                        && storedLifecycle.replayFailureCount() < MIN_BLOCKING_FAILURE_COUNT - 1
+                ? replay.listFinishedFlows()
+                : new int[0];
+    }
+
     /** See {@link LogReplay}. */
     public boolean permitsSecondReplayPass() {
         return recoveryPoint.replay() != null && recoveryPoint.replay().isFirstPassFinished();

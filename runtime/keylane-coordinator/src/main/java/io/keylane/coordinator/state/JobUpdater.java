@@ -154,6 +154,12 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         if (recoveryPoint.findLoggedVector() != null && !failure.source().isEmpty()) {
             replayContext = replayContext.addFailedRecord(failure);
         }
+        var record = new SkippedRecord(failure.source(), failure.partition(), failure.offset(), 0);
+        if (recoveryPoint.positions().stream()
+                .anyMatch(position -> record.isInPartition(position) && !record.isCoveredBy(position))) {
+            // It is new input of a flow that runs beside the replay.
+            return;
+        }
         if (job.isReplaying() && !failure.isFatal()) {
             replayFailureCount++;
         } else if (job.isReplaying() && !failure.source().isEmpty()) {

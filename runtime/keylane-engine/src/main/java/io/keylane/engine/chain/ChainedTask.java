@@ -19,6 +19,7 @@ import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.stateclient.StateClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +142,11 @@ final class ChainedTask implements TaskInput {
     @Override
     public void setPaused(boolean paused) {
         callFragments(() -> fragments.forEach(fragment -> fragment.setPaused(paused)));
+    }
+
+    @Override
+    public void setResumedFlows(BitSet flowIndexes) {
+        callFragments(() -> fragments.forEach(fragment -> fragment.setResumedFlows(flowIndexes)));
     }
 
     @Override

@@ -37,7 +37,8 @@ public final class ScanBudget {
      * @param onChange must lead to {@link #admitWaiters} on the task's loop; any thread may call it
      * @param isOwnThread the ownership check of the task's loop
      */
-    public record PermitAccess(LargeReadPermit permit, int attempt, long minBytes, Runnable onChange, BooleanSupplier isOwnThread) {}
+    public record PermitAccess(
+            LargeReadPermit permit, int attempt, long minBytes, Runnable onChange, BooleanSupplier isOwnThread) {}
 
     private record Waiter(Reservation reservation, Runnable onAdmitted) {}
 

@@ -157,9 +157,6 @@ final class PointReadLimit {
     private void holdLargeReads(Invocation invocation) {
         largeReaders.add(invocation);
         workerBudget.holdReads(
-                invocation,
-                listener.createOwnershipCheck(),
-                invocation.pointReadCount,
-                awaitsScan(invocation));
+                invocation, listener.createOwnershipCheck(), invocation.pointReadCount, awaitsScan(invocation));
     }
 }

@@ -16,6 +16,7 @@ import io.keylane.stateclient.PageReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import java.util.stream.Collectors;
 
 /**
  * Sends the logged records that no receiver has committed to their new owners. Worker w reads the logs of the former workers s with
- * s % workerCount == w. One task has read each partition, so the order within each task's log is all that must be kept.
+ * s % workerCount == w. One task has read each partition, so the order of each flow within each task's log is all that must be kept.
  *
  * <p>Like a source, it obeys the receivers' grants and the admission token, and has a position at each barrier. So a log of any size
  * fits any layout.
@@ -33,7 +34,7 @@ import java.util.stream.Collectors;
  * <p>Thread ownership: the main loop.
  */
 public final class ExchangeReplay {
-    /** Each holds one page. */
+    /** Each holds one page. The flows have equal parts, so that a slow one delays no other. */
     private static final int MAX_OPEN_LOG_COUNT = 16;
 
     /** The replay at one barrier. {@code skippedCounts} are the totals of the attempt. */
@@ -60,6 +61,7 @@ public final class ExchangeReplay {
     private final AdmissionTokenRing ring;
     private final AdmissionTokenRing.Participant participant;
     private final Runnable onPassSent;
+    private final int flowCount;
     private final long[] positions;
     private final List<LogCursor> logs;
     private final List<LogCursor> unfinishedLogs;
@@ -90,6 +92,7 @@ public final class ExchangeReplay {
         participant = ring.createParticipant(() -> environment.getMainLoop().execute(this::scheduleRecords));
         skippedLocations = RecordLocation.collectLocations(assignment.skippedRecords());
         LogReplay replay = Objects.requireNonNull(assignment.replay());
+        flowCount = replay.countFlows();
         positions = replay.positions().clone();
         failedLocations = replay.failedRecords().stream()
                 .map(failed -> new RecordLocation(failed.source(), failed.partition(), failed.offset()))
@@ -145,14 +148,18 @@ public final class ExchangeReplay {
             unfinishedLogs.forEach(LogCursor::includeDeferredKeys);
         }
         Map<Flow, ChunkBuilder> builders = new LinkedHashMap<>();
-        for (int index = 0; index < Math.min(MAX_OPEN_LOG_COUNT, unfinishedLogs.size()); ) {
-            LogCursor log = unfinishedLogs.get(index);
+        int[] openCountsByFlow = new int[flowCount];
+        for (Iterator<LogCursor> iterator = unfinishedLogs.iterator(); iterator.hasNext(); ) {
+            LogCursor log = iterator.next();
+            if (openCountsByFlow[log.getFlowIndex()] >= Math.max(1, MAX_OPEN_LOG_COUNT / flowCount)) {
+                continue;
+            }
             addRecords(log, builders);
             positions[log.getLogIndex()] = log.getPosition();
             if (log.isFinished()) {
-                unfinishedLogs.remove(index);
+                iterator.remove();
             } else {
-                index++;
+                openCountsByFlow[log.getFlowIndex()]++;
             }
         }
         List<RecordChunk> chunks = new ArrayList<>();

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the unapplied records of one task's exchange log, one page at a time. See {@link LogReplay} for its passes.
+ * Reads the unapplied records of one flow in one task's exchange log, one page at a time. See {@link LogReplay} for its passes.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -25,6 +25,8 @@ final class LogCursor {
 
     private final EpochVector vector;
     private final int logIndex;
+    private final int flowIndex;
+    private final int flowCount;
     private final int senderIndex;
     private final int shard;
     private final CheckpointId lastCheckpoint;
@@ -43,9 +45,18 @@ final class LogCursor {
     private long decodedCount;
     private boolean isLoading;
 
-    private LogCursor(LogReplay replay, int logIndex, int senderIndex, int shard, PageReader reader, Runnable onPage) {
+    private LogCursor(
+            LogReplay replay,
+            int logIndex,
+            int flowIndex,
+            int senderIndex,
+            int shard,
+            PageReader reader,
+            Runnable onPage) {
         this.vector = replay.vector();
         this.logIndex = logIndex;
+        this.flowIndex = flowIndex;
+        this.flowCount = replay.countFlows();
         this.senderIndex = senderIndex;
         this.shard = shard;
         this.reader = reader;
@@ -59,17 +70,19 @@ final class LogCursor {
                 .forEach(key -> deferredPositions.put(key.keyHash(), key.position()));
     }
 
-    /** Returns a cursor, in the first pass, for each log of the former workers that {@code includesSender} accepts. */
+    /** Returns a cursor, in the first pass, for each flow and log of the former workers that {@code includesSender} accepts. */
     static List<LogCursor> createCursors(
             LogReplay replay, IntPredicate includesSender, PageReader reader, Runnable onPage) {
         List<LogCursor> cursors = new ArrayList<>();
         int logIndex = 0;
-        for (int senderIndex = 0; senderIndex < replay.vector().workers().size(); senderIndex++) {
-            for (int shard : replay.vector().logShards().get(senderIndex)) {
-                if (includesSender.test(senderIndex)) {
-                    cursors.add(new LogCursor(replay, logIndex, senderIndex, shard, reader, onPage));
+        for (int flowIndex = 0; flowIndex < replay.countFlows(); flowIndex++) {
+            for (int senderIndex = 0; senderIndex < replay.vector().workers().size(); senderIndex++) {
+                for (int shard : replay.vector().logShards().get(senderIndex)) {
+                    if (includesSender.test(senderIndex)) {
+                        cursors.add(new LogCursor(replay, logIndex, flowIndex, senderIndex, shard, reader, onPage));
+                    }
+                    logIndex++;
                 }
-                logIndex++;
             }
         }
         return cursors;
@@ -106,6 +119,10 @@ final class LogCursor {
 
     int getLogIndex() {
         return logIndex;
+    }
+
+    int getFlowIndex() {
+        return flowIndex;
     }
 
     /** Returns the next record, or null at the end and until {@code onPage} has run. */
@@ -150,7 +167,7 @@ final class LogCursor {
     private void decodeEpoch(StorageMessage.Outbox outbox) {
         for (ExchangeLog.LoggedChunk chunk : ExchangeLog.readChunks(OutboxCodec.decodeExchangeLog(outbox.bytes()))) {
             long cursor = vector.workers().get(chunk.receiverIndex()).getCursor(senderIndex);
-            if (outbox.epoch() > cursor) {
+            if (outbox.epoch() > cursor && chunk.flowIndex() % flowCount == flowIndex) {
                 for (LoggedRecord record : LoggedRecord.splitChunk(chunk.records(), chunk.flowIndex())) {
                     long position = decodedCount++;
                     Long deferredPosition = deferredPositions.get(record.keyHash());

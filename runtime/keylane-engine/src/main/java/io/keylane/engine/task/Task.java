@@ -5,6 +5,7 @@ import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ExchangeMessage;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -144,6 +145,12 @@ public final class Task implements TaskInput, ExchangeReceiver {
     @Override
     public void setReplaying(boolean isReplaying) {
         parts.budgets.setReplaying(isReplaying);
+        scheduleRound();
+    }
+
+    @Override
+    public void setResumedFlows(BitSet flowIndexes) {
+        parts.budgets.setResumedFlows(flowIndexes);
         scheduleRound();
     }
 

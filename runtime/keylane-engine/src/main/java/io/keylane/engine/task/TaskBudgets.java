@@ -11,6 +11,7 @@ import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.stateclient.StateClient;
+import java.util.BitSet;
 
 /**
  * Keeps a task's memory within its {@link TaskLimits}, by evicting entries and by refusing new work.
@@ -37,6 +38,7 @@ final class TaskBudgets {
     private CheckpointId floor;
     private boolean isPaused;
     private boolean isReplaying;
+    private BitSet resumedFlows = new BitSet();
     private boolean isCacheFull;
     private long checkpointRequestEpoch;
 
@@ -64,6 +66,10 @@ final class TaskBudgets {
         isReplaying = replaying;
     }
 
+    void setResumedFlows(BitSet flowIndexes) {
+        resumedFlows = flowIndexes;
+    }
+
     /** Returns the part of the cache budget that loaded timers and collections use. */
     long getReservedCacheBytes() {
         return timers.getLoadedBytes() + collections.getLoadedBytes();
@@ -84,7 +90,7 @@ final class TaskBudgets {
 
     /** Returns whether the source of {@code flow} may be read, or its timers may become due. */
     boolean canAdmitNewWork(InputFlow flow) {
-        return !isReplaying
+        return (!isReplaying || resumedFlows.get(flow.getIndex()))
                 && flow.getFreeBytes() > 0
                 && executor.getPendingBytes() < limits.pendingRecordBytes()
                 && canReturnCredit(flow);

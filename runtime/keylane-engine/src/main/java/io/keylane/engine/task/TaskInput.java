@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.protocol.KeyReport;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -25,6 +26,9 @@ public interface TaskInput {
 
     /** Pauses only the sources and timers, so that the task keeps granting credit. */
     void setReplaying(boolean isReplaying);
+
+    /** Exempts the sources of {@code flowIndexes} from {@link #setReplaying}. The set must not change afterwards. */
+    void setResumedFlows(BitSet flowIndexes);
 
     /** Returns the keyed records that one key group has received. Any thread may call it; the value may be slightly old. */
     long getRecordCount(int keyGroup);

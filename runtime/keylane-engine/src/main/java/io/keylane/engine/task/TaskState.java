@@ -126,8 +126,11 @@ final class TaskState {
         var scanBudget = new ScanBudget(
                 Math.min(context.limits().pendingRecordBytes(), budget.getTaskBytes()), budget.getMaxPageBytes());
         scanBudget.setPermitAccess(new ScanBudget.PermitAccess(
-                budget.getLargeReadPermit(), context.assignment().attempt(), budget.getTaskBytes(), () -> context.loop()
-                        .execute(onProgress), context.loop().createOwnershipCheck()));
+                budget.getLargeReadPermit(),
+                context.assignment().attempt(),
+                budget.getTaskBytes(),
+                () -> context.loop().execute(onProgress),
+                context.loop().createOwnershipCheck()));
         return scanBudget;
     }
 }

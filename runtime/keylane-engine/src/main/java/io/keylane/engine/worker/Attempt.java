@@ -11,6 +11,8 @@ import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +52,11 @@ final class Attempt {
 
     /** Whether logged records are uncommitted on any worker. No new record may pass them, and all epochs are aligned. */
     private boolean isReplaying;
+
+    /** The flows that a directive has released from the replay, and those that the tasks may read now. */
+    private final BitSet replayedFlows = new BitSet();
+
+    private BitSet resumedFlows = new BitSet();
 
     /** The first checkpoint waits for the output through this epoch, which has ended the replay; 0 once that is reported. */
     private long replayEndEpoch;
@@ -172,6 +179,8 @@ final class Attempt {
             components.collector.recordReplayCommit();
             updatePause();
             components.tasks.forEach(task -> task.setReplaying(false));
+        } else if (isReplaying) {
+            resumeFlows(directive.resumedFlows());
         }
         updatePause();
         if (directive.completed().attempt() == getNumber()) {
@@ -183,6 +192,16 @@ final class Attempt {
         }
         getExchange(0).alignEpochs(isReplaying ? directive.triggeredEpoch() : directive.alignedEpoch());
         triggerEpochs(directive.triggeredEpoch());
+    }
+
+    /** A stop pauses the sources, but not the replay. */
+    private void resumeFlows(int[] flowIndexes) {
+        Arrays.stream(flowIndexes).forEach(replayedFlows::set);
+        BitSet flows = isStopping ? new BitSet() : (BitSet) replayedFlows.clone();
+        if (!flows.equals(resumedFlows)) {
+            resumedFlows = flows;
+            components.tasks.forEach(task -> task.setResumedFlows(flows));
+        }
     }
 
     private void triggerEpochs(long epoch) {

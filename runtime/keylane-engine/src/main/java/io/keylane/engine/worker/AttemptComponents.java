@@ -115,7 +115,8 @@ final class AttemptComponents {
                     .map(task -> task.createReceiver(exchangeIndex))
                     .toList();
             // The sources use the grants of a later exchange for two epochs before its tasks have measured a record.
-            long initialRecordCount = exchangeIndex > 0 ? 1 : context.replayMarks().computeInitialRecordCount(context.effectBudget());
+            long initialRecordCount =
+                    exchangeIndex > 0 ? 1 : context.replayMarks().computeInitialRecordCount(context.effectBudget());
             exchanges.add(new Exchange(
                     environment,
                     assignment,

@@ -14,6 +14,7 @@ import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -115,6 +116,10 @@ final class TaskHandle {
 
     void setPaused(boolean isPaused) {
         callTask(target -> target.setPaused(isPaused), false);
+    }
+
+    void setResumedFlows(BitSet flowIndexes) {
+        callTask(target -> target.setResumedFlows(flowIndexes), true);
     }
 
     void setReplaying(boolean isReplaying) {

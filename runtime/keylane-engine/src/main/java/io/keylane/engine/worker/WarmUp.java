@@ -100,7 +100,8 @@ final class WarmUp {
                         false,
                         false,
                         Map.of(),
-                        false),
+                        false,
+                        new int[0]),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

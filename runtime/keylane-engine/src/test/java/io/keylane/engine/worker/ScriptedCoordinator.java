@@ -127,7 +127,8 @@ final class ScriptedCoordinator implements MessageHandler {
                                 false,
                                 false,
                                 Map.of(),
-                                false));
+                                false,
+                                new int[0]));
                 sendMessage(senderName, assignment);
             }
         }

@@ -222,7 +222,8 @@ class WorkerTest {
                         false,
                         false,
                         Map.of(),
-                        false));
+                        false,
+                        new int[0]));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);
@@ -262,7 +263,8 @@ class WorkerTest {
                                 false,
                                 false,
                                 Map.of(),
-                                false));
+                                false,
+                                new int[0]));
         coordinator.historyId = 7;
         coordinator.triggeredEpoch = 1;
         cluster.runFor(SETTLE_TIME);

@@ -522,6 +522,7 @@ public sealed interface ControlMessage extends Message {
      * @param holdsReplay whether the replay waits for the attempt's first commit
      * @param sourceWatermarks for each source with a boundary ahead, the highest watermark of a partition at {@code completed}
      * @param permitsSecondPass whether the first pass of the {@link LogReplay} is committed
+     * @param resumedFlows those whose sources may run although {@code isReplaying}
      */
     record WorkerDirective(
             long term,
@@ -538,7 +539,8 @@ public sealed interface ControlMessage extends Message {
             boolean keepsTasks,
             boolean holdsReplay,
             Map<String, Long> sourceWatermarks,
-            boolean permitsSecondPass)
+            boolean permitsSecondPass,
+            int[] resumedFlows)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);

@@ -109,7 +109,8 @@ public final class WorkerMessenger {
                                 && session.isMemberOf(job),
                         job != null && job.isReplayHeld(),
                         job == null ? Map.of() : computeSourceWatermarks(job),
-                        job != null && job.permitsSecondReplayPass()));
+                        job != null && job.permitsSecondReplayPass(),
+                        job == null ? new int[0] : job.listResumedFlows()));
     }
 
     private static Map<String, Long> computeSourceWatermarks(JobRecord job) {
