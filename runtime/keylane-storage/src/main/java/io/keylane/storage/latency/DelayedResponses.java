@@ -27,6 +27,9 @@ final class DelayedResponses {
     private @Nullable ByteWriter lastResults;
     private long byteCount;
 
+    /** The part of the size that is results of lookups. */
+    long lookupBytes;
+
     DelayedResponses(int maxResponseBytes) {
         this.maxResponseBytes = maxResponseBytes;
     }

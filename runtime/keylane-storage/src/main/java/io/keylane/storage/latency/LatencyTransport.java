@@ -54,6 +54,7 @@ final class LatencyTransport implements Transport {
     private final Long2ObjectMap<DelayedResponses> responsesByTick = new Long2ObjectOpenHashMap<>();
     private volatile LatencyProfile profile;
     private long delayedBytes;
+    private long delayedLookupBytes;
 
     LatencyTransport(Environment environment, LatencyProfile profile, long tickNanos, StorageSettings.Reads limits) {
         this.delegate = environment.getTransport();
@@ -140,7 +141,7 @@ final class LatencyTransport implements Transport {
             int start = reader.getPosition();
             long readId = reader.readVarLong();
             cursor.readCell(reader);
-            if (delayedBytes > limits.queuedBytes()) {
+            if (isReadBudgetExceeded()) {
                 refusedIds.writeVarLong(readId);
             } else {
                 int length = reader.getPosition() - start;
@@ -160,15 +161,21 @@ final class LatencyTransport implements Transport {
             long dueTick = result.status() == KeyStatus.OK ? dueTicks.getAsLong() : OVERDUE_TICK;
             resultsByTick.computeIfAbsent(dueTick, tick -> new ArrayList<>()).add(result);
         }
-        resultsByTick.forEach((dueTick, results) -> delayMessage(
-                nodeName,
-                new LookupResponse(results),
-                results.stream().mapToLong(KeyResult::countBytes).sum(),
-                dueTick));
+        resultsByTick.forEach((dueTick, results) -> {
+            long resultBytes = results.stream().mapToLong(KeyResult::countBytes).sum();
+            delayMessage(nodeName, new LookupResponse(results), resultBytes, dueTick);
+            getResponses(dueTick).lookupBytes += resultBytes;
+            delayedLookupBytes += resultBytes;
+        });
+    }
+
+    /** Lookups have their own limit, and must not displace the job's reads. */
+    private boolean isReadBudgetExceeded() {
+        return delayedBytes - delayedLookupBytes > limits.queuedBytes();
     }
 
     private void delayPage(String nodeName, Message page, long pageBytes, Message refusal, LongSupplier dueTicks) {
-        if (delayedBytes > limits.queuedBytes()) {
+        if (isReadBudgetExceeded()) {
             delegate.sendMessage(nodeName, refusal);
         } else {
             delayMessage(nodeName, page, pageBytes, dueTicks.getAsLong());
@@ -196,6 +203,7 @@ final class LatencyTransport implements Transport {
         DelayedResponses responses = responsesByTick.remove(dueTick);
         if (responses != null) {
             delayedBytes -= responses.sendResponses(delegate);
+            delayedLookupBytes -= responses.lookupBytes;
         }
     }
 
