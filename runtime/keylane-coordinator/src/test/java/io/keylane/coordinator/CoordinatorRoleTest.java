@@ -23,6 +23,7 @@ final class CoordinatorRoleTest {
             cluster.startStorageNodes(3);
             cluster.startWorker("worker-0", 12, 2);
             StatusResponse first = cluster.waitForStatus(status -> status.jobState() == JobState.RUNNING
+                    && status.lastCheckpoint() != null
                     && status.lastCheckpoint().epoch() > 10);
             assertThat(first.keyGroupCount()).isEqualTo(1032);
 
