@@ -33,6 +33,8 @@ A `ConnectorException` of one destination still stops the job, as its contract s
 
 **Fix.** The entries of a log file share equal arrays, which leaves about 130 bytes per task and epoch (computed, not measured). The limit is now 262,144 divided by the task count, between 4,096 and 32,768, and each further epoch adds 10 ms.
 
+A review computed that 10 ms would let the index of 500 tasks reach 1 GB in a week. So the addition now rises with the square of the task count, from 10 ms at 64 tasks to the former 1 s at 640 (`slowsCheckpointsMoreWithMoreTasks`, which tests only that formula).
+
 **Tests.** `LogFileTest` and `UnpublishedEpochTest`. The script and its control pass.
 
 **Cost.** A storage node keeps, and reads at a restart, up to eight times as many log records for a lagging destination. That time was not measured.

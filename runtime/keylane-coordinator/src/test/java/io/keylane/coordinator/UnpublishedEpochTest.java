@@ -23,6 +23,14 @@ final class UnpublishedEpochTest {
     }
 
     @Test
+    void slowsCheckpointsMoreWithMoreTasks() {
+        assertThat(Stream.of(1, 64, 128, 512, 1000)
+                        .map(CheckpointTracker::computeExcessEpochNanos)
+                        .map(nanos -> nanos / 1_000_000))
+                .containsExactly(10L, 10L, 40L, 640L, 1000L);
+    }
+
+    @Test
     void slowsCheckpointsWhileOutputStaysUnpublished() {
         long startEpoch = blockOutputBeyondLimit();
         long blockedEpoch = getCompletedEpoch();

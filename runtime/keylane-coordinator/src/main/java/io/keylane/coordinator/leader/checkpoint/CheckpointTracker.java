@@ -57,8 +57,10 @@ public final class CheckpointTracker {
     /** A storage node also keeps their log records, and reads them when it restarts. */
     private static final int MAX_UNPUBLISHED_LIMIT = 32_768;
 
-    /** Each unpublished epoch beyond the limit lengthens the interval by this time, so a day adds about 4,000. */
+    /** Each unpublished epoch beyond the limit lengthens the interval by this time, so a day adds about 4,000 with up to 64 tasks. */
     private static final long EXCESS_EPOCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long MAX_EXCESS_EPOCH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Trigger(long loopNanos, long observedNanos, long epochMillis) {}
 
@@ -227,7 +229,9 @@ public final class CheckpointTracker {
                 - getPublishedEpoch(job)
                 - computeUnpublishedLimit(job.attempt().getTaskCount());
         if (!isUrgent && excessCount > 0) {
-            intervalNanos = Math.max(intervalNanos, excessCount * EXCESS_EPOCH_NANOS);
+            intervalNanos = Math.max(
+                    intervalNanos,
+                    excessCount * computeExcessEpochNanos(job.attempt().getTaskCount()));
         }
         if (!isStopping && loop.getNanos() - lastTriggerNanos < intervalNanos) {
             return false;
@@ -238,6 +242,12 @@ public final class CheckpointTracker {
             stopEpoch = triggeredEpoch;
         }
         return true;
+    }
+
+    /** The epochs grow with the inverse square root of this time, so their index does not grow with the task count, up to the cap. */
+    public static long computeExcessEpochNanos(int taskCount) {
+        double taskRatio = Math.max(1, taskCount / 64.0);
+        return (long) Math.min(MAX_EXCESS_EPOCH_NANOS, EXCESS_EPOCH_NANOS * taskRatio * taskRatio);
     }
 
     /** Returns the number of unpublished epochs beyond which the interval grows. */
