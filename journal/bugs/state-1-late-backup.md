@@ -36,7 +36,9 @@ Any two quorums share a node, so this needs no timeout and no knowledge of the e
 
 **Rejected without building it.** A log entry that marks the log as incomplete, with a wait for all nodes. The first leader can fail before that entry commits, and one dead node would block each cold start until an operator acts.
 
-**Tests.** Four cases of `LateBackupScenarioTest.losesNoCommitIfOnlyLateNodeWasReachable` and `confirmsNoChangeOfClusterRecordThatOnlyOneNodeHas` failed without the fix. The other new cases of that class pass on both builds.
+**A bug of this fix.** `status` blamed a cut-off leader for two dead holders, because workers probe dead nodes only if the leader hears none. The script showed it, and that finding has its former condition again (`doesNotBlameLeaderForTwoFailedHolders`).
+
+**Tests.** The script passes in both cases, with the node 45 s late. Four cases of `LateBackupScenarioTest.losesNoCommitIfOnlyLateNodeWasReachable` and `confirmsNoChangeOfClusterRecordThatOnlyOneNodeHas` failed without the fix. The other new cases of that class pass on both builds.
 The new cases of `JobBackupTest` and `CoordinatorBackupsTest` were not run without it.
 
 | Replaced test | Reason |

@@ -76,6 +76,21 @@ final class JobBackupTest {
     }
 
     @Test
+    void doesNotBlameLeaderForTwoFailedHolders() {
+        cluster.startWorkers();
+        cluster.runUntilState(JobState.RUNNING, 1);
+        listHolders()
+                .subList(0, 2)
+                .forEach(name -> cluster.simulation.findRunningNode(name).setPaused(true));
+
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.getStatus().diagnosis())
+                .contains("fewer than 2 available replicas")
+                .doesNotContain("cut off");
+    }
+
+    @Test
     void sendsDirectivesIfFullDisksPreventQuorum() {
         cluster.startWorkers();
         cluster.runUntilState(JobState.RUNNING, 1);

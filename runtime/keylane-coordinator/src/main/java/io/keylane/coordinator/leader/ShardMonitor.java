@@ -1,6 +1,5 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.coordinator.leader.backup.BackupHolders;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.monitoring.ShardHealth;
@@ -78,9 +77,7 @@ final class ShardMonitor {
                 findLostShards(job),
                 isLeaderCutOff,
                 withoutQuorumCount > 0
-                        && !new BackupHolders(context.state, placement).hasQuorum(name -> nodes.stream()
-                                .anyMatch(node ->
-                                        node.endpoint().name().equals(name) && storage.isAlive(node.endpoint())))
+                        && nodes.stream().noneMatch(node -> storage.isAlive(node.endpoint()))
                         && context.barrier.isAckOverdue(job.jobId())
                         && storage.isReachedByWorkers(job));
     }

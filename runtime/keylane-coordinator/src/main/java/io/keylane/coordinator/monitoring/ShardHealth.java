@@ -12,7 +12,7 @@ import java.util.List;
  * @param sharedHostCount the shards with two replicas on one host
  * @param lostShards the shards of which no replica has the last completed checkpoint, in ascending order
  * @param isLeaderCutOff whether checkpoints complete although the leader hears no quorum
- * @param isBackupCutOff whether the workers reach the nodes, but the leader reaches no quorum of those that sync a commit's backup
+ * @param isBackupCutOff whether the workers reach the nodes, but the leader reaches none that could sync a commit's backup
  */
 public record ShardHealth(
         int underReplicatedCount,
