@@ -1,4 +1,4 @@
-# replay-2: commands refuse a crashed job of 0.4.0 that has an ordering (open)
+# replay-2: commands refuse a crashed job of 0.4.0 that has an ordering
 
 **Found by** a model that tested the fix of elastic-3.
 
@@ -14,6 +14,12 @@ A job with only `process` works. Workers of 0.5.0 replay both jobs exactly, and 
 | Comparing only the graph's shape for a log of 0.4.0 | Other code could replay the log, which is elastic-3. |
 | Hashing the stored schemas instead of the declared ones | The hash depends on the order of declaration, which the catalog loses in an upgrade. |
 
-Not tried: a second fingerprint in each registration, with the schemas that the built-in operators of 0.4.0 had.
+**Fix.** Each registration has a second fingerprint, over the states that the built-in operators declared in 0.4.0 (`ReleasedSchemas`), and without broadcast identities. A command is admitted if either equals that of the last workers.
+A comparison of both releases' jars showed that sliding windows with panes were refused too.
 
-**Test.** `ReleasedFingerprintTest.failsToKeepFingerprintOfUnchangedOrdering`.
+**A wrong guess.** The second fingerprint first counted only if the checkpoint had stored none, as a sign of 0.4.0. But a coordinator that replays a log of 0.4.0 stores one.
+
+**Tests.** `ReleasedFingerprintTest` has five values that the jars of 0.4.0 computed; the first fingerprint differs from four. `CrashedJobScenarioTest.acceptsCommandWithReleasedFingerprintOfWorkers` covers the admission.
+Broadcast state was only read, and the finder's steps were not repeated on real processes.
+
+**Cost.** A command whose code differs only by an added broadcast state is now admitted for a job without one, like any that differs only within its functions. Such a command cannot defer output for a crashed job of 0.4.0.

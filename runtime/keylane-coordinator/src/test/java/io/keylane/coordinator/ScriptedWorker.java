@@ -143,7 +143,8 @@ final class ScriptedWorker implements MessageHandler {
                                 SourcePosition.countPartitions(startPositions, source)))
                         .toList(),
                 broadcasts,
-                0);
+                0,
+                "");
     }
 
     @Override

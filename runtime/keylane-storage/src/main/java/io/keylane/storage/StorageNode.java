@@ -11,6 +11,7 @@ import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.EditMessage;
+import io.keylane.protocol.message.LookupMessage;
 import io.keylane.protocol.message.LookupMessage.KeyStatus;
 import io.keylane.protocol.message.LookupMessage.LookupRequest;
 import io.keylane.protocol.message.Message;
@@ -24,6 +25,7 @@ import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.ReportSender;
+import io.keylane.storage.lookup.NoticeRelay;
 import io.keylane.storage.object.ObjectStoreAccess;
 import io.keylane.storage.read.Refusals;
 import io.keylane.storage.replica.JobRecovery;
@@ -67,6 +69,7 @@ public final class StorageNode implements MessageHandler {
     private record RecoveredDisk(List<JobReplica> jobs, CoordinatorBackups backups, DiskUsage usage) {}
 
     private final Environment environment;
+    private final NoticeRelay notices = new NoticeRelay();
     private final List<NodeEndpoint> coordinators;
     private final ReportSender reports;
     private final String zone;
@@ -193,6 +196,11 @@ public final class StorageNode implements MessageHandler {
             refusalHandler.accept("The coordinators refused this storage node: " + refusal.reason());
         } else if (!isHistoryConfirmed() && !message.equals(CLUSTER_BACKUP_REQUEST)) {
             LOGGER.trace("Ignoring a message from '{}': it may concern another cluster history", senderName);
+        } else if (message instanceof LookupMessage.JobNotice notice) {
+            notices.recordNotice(notice);
+        } else if (message instanceof LookupMessage.NoticeRequest request) {
+            notices.findResponse(request)
+                    .ifPresent(response -> environment.getTransport().sendMessage(senderName, response));
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);
         } else if (service != null && message instanceof ReplicaReport report) {
@@ -201,6 +209,7 @@ public final class StorageNode implements MessageHandler {
             service.handleEditMessage(senderName, edit);
             if (backups != null && edit instanceof EditMessage.JobDeletion deletion) {
                 backups.deleteBackup(deletion.jobId());
+                notices.deleteNotice(deletion.jobId());
             }
         } else if (backups != null && message instanceof BackupMessage backup) {
             backups.handleMessage(senderName, backup);

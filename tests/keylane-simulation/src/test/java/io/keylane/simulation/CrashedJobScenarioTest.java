@@ -3,6 +3,8 @@ package io.keylane.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
+import io.keylane.protocol.message.EditMessage.ReplayRegistration;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.StateOperations;
 import java.time.Duration;
@@ -37,6 +39,47 @@ class CrashedJobScenarioTest extends Scenario {
         assertThat(cluster.getJobRecord().attempt().workers()).isEmpty();
         cluster.startHosts();
         cluster.waitUntilCaughtUp();
+    }
+
+    /** The workers stand for those of release 0.4.0, so only the command's second fingerprint equals theirs. */
+    @Test
+    void acceptsCommandWithReleasedFingerprintOfWorkers() {
+        cluster.getNetwork()
+                .addInterceptor((sender, receiver, message) -> message instanceof ReplayRegistration tool
+                        ? new ReplayRegistration(changeFingerprint(tool.registration()))
+                        : message);
+
+        var tool = cluster.startReplayTool();
+        cluster.waitUntil(
+                () -> tool.isRefused() || cluster.getJobRecord().lifecycle() instanceof Lifecycle.Stopped,
+                "the command ends");
+
+        assertThat(cluster.getChecker().getUnpublishedCount()).isZero();
+    }
+
+    private static WorkerRegistration changeFingerprint(WorkerRegistration tool) {
+        return new WorkerRegistration(
+                tool.endpoint(),
+                tool.incarnation(),
+                tool.taskCount(),
+                tool.jobName(),
+                "changed",
+                tool.hasSink(),
+                tool.schemas(),
+                tool.startPositions(),
+                tool.sinkPartitionCounts(),
+                tool.alignedSources(),
+                tool.possiblyMovedSources(),
+                tool.hasHadAssignment(),
+                tool.sequentialSources(),
+                tool.boundaries(),
+                tool.destinationId(),
+                tool.exchangeFingerprint(),
+                tool.hasLocalRecovery(),
+                tool.sources(),
+                tool.broadcasts(),
+                tool.uptimeMillis(),
+                tool.graphFingerprint());
     }
 
     @Test

@@ -9,13 +9,13 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
+import io.keylane.protocol.message.LookupMessage.RelayedNotice;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.stateclient.lookup.KeyState;
-import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -207,6 +207,7 @@ class LookupScenarioTest extends Scenario {
 
     @Test
     void failsWhileItCannotConfirmCheckpointsOfRunningJob() {
+        dropRelayedNotices();
         startJob();
         cluster.getNetwork()
                 .partition(
@@ -224,6 +225,7 @@ class LookupScenarioTest extends Scenario {
     void servesCheckpointWhoseNoticeItHasMissed() {
         startJob();
         reader.selectOnlyStatesWithoutTtl();
+        dropRelayedNotices();
         missLastNotice();
 
         assertThat(reader.runLookup().join())
@@ -231,13 +233,19 @@ class LookupScenarioTest extends Scenario {
                 .containsOnly(cluster.getChecker().getCompleted());
     }
 
-    @KnownIssue("gateway-12: only the notice has the watermark at which entries expire.")
     @Test
-    void failsToServeExpiringEntriesOfCheckpointWhoseNoticeItHasMissed() {
+    void servesExpiringEntriesOfCheckpointWhoseNoticeItHasMissed() {
         startJob();
         missLastNotice();
 
-        assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("no leading coordinator has confirmed");
+        assertThat(reader.runLookup().join())
+                .map(KeyState::getCheckpoint)
+                .containsOnly(cluster.getChecker().getCompleted());
+    }
+
+    private void dropRelayedNotices() {
+        cluster.getNetwork()
+                .addInterceptor((sender, receiver, message) -> message instanceof RelayedNotice ? null : message);
     }
 
     private void missLastNotice() {

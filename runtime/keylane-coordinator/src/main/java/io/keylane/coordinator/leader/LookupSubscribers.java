@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.coordinator.leader.backup.BackupHolders;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.RecoveryPoint;
@@ -13,7 +14,9 @@ import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
 import io.keylane.protocol.message.LookupMessage.Subscription;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
@@ -28,6 +31,9 @@ final class LookupSubscribers {
     private final JobControllers controllers;
     private final Map<String, Subscriber> subscribers = new TreeMap<>();
 
+    /** The jobs that have had a subscriber in this leadership. */
+    private final Set<String> subscribedJobNames = new HashSet<>();
+
     LookupSubscribers(LeaderContext context, JobControllers controllers, BooleanSupplier isRestoringJobs) {
         this.controllers = controllers;
         this.context = context;
@@ -38,6 +44,7 @@ final class LookupSubscribers {
         subscribers.put(senderName, new Subscriber(subscription, context.clock.getNanos()));
         JobRecord job = context.state.findJob(subscription.jobName());
         if (job != null) {
+            subscribedJobNames.add(job.name());
             sendNotice(senderName, subscription, job, encodeExpiryWatermarks(job));
         } else if (!isRestoringJobs.getAsBoolean()) {
             var version = new LayoutVersion(context.state.getIdentity().historyId(), 0, 0, 0);
@@ -63,18 +70,24 @@ final class LookupSubscribers {
                 .values()
                 .removeIf(subscriber -> context.clock.hasElapsed(subscriber.renewalNanos, SUBSCRIPTION_TIMEOUT));
         JobRecord job = context.state.findJob(jobName);
-        Map<String, byte[]> watermarks = null;
-        for (var entry : subscribers.entrySet()) {
-            Subscription subscription = entry.getValue().subscription;
-            if (job != null && subscription.jobName().equals(jobName)) {
-                watermarks = watermarks == null ? encodeExpiryWatermarks(job) : watermarks;
-                sendNotice(entry.getKey(), subscription, job, watermarks);
-            }
+        if (job == null || !subscribedJobNames.contains(jobName)) {
+            return;
         }
+        Map<String, byte[]> watermarks = encodeExpiryWatermarks(job);
+        subscribers.forEach((nodeName, subscriber) -> {
+            if (subscriber.subscription.jobName().equals(jobName)) {
+                sendNotice(nodeName, subscriber.subscription, job, watermarks);
+            }
+        });
+        // These nodes relay the notice to a reader that misses it, and has its layout.
+        var relay = new Subscription(jobName, getVersion(job), 0);
+        new BackupHolders(context.state, job.placement())
+                .listNames()
+                .forEach(nodeName -> sendNotice(nodeName, relay, job, watermarks));
     }
 
-    private void sendNotice(String nodeName, Subscription subscription, JobRecord job, Map<String, byte[]> watermarks) {
-        var version = new LayoutVersion(
+    private LayoutVersion getVersion(JobRecord job) {
+        return new LayoutVersion(
                 context.state.getIdentity().historyId(),
                 job.jobId(),
                 job.placement().version(),
@@ -83,6 +96,10 @@ final class LookupSubscribers {
                         .map(StateSchema::missedInput)
                         .toList()
                         .hashCode());
+    }
+
+    private void sendNotice(String nodeName, Subscription subscription, JobRecord job, Map<String, byte[]> watermarks) {
+        LayoutVersion version = getVersion(job);
         JobLayout layout = version.equals(subscription.knownVersion())
                 ? null
                 : new JobLayout(job.instanceId(), job.storedCatalog(), job.placement());

@@ -174,12 +174,20 @@ public record PreparedJob(
      * because a weak credential among the arguments could be guessed from it.
      */
     String computeFingerprint() {
+        return computeFingerprint(describeSchemas(), broadcasts);
+    }
+
+    /** Returns what release 0.4.0 computed for the same code and arguments. */
+    String computeReleasedFingerprint() {
+        return computeFingerprint(ReleasedSchemas.convertSchemas(describeSchemas()), List.of());
+    }
+
+    private String computeFingerprint(List<StateSchema> schemas, List<BroadcastIdentity> identities) {
         StringBuilder description = new StringBuilder();
         description.append(graphs.get(0).getMaxEventTimeLeadMillis()).append('\n');
         description.append(describeShape());
-        for (StateSchema schema : describeSchemas().stream()
-                .filter(declared -> !declared.isRemoved())
-                .toList()) {
+        for (StateSchema schema :
+                schemas.stream().filter(declared -> !declared.isRemoved()).toList()) {
             description.append(String.join(
                     "\n",
                     schema.operator(),
@@ -189,7 +197,7 @@ public record PreparedJob(
                     Long.toString(schema.ttlMillis()),
                     ""));
         }
-        broadcasts.forEach(description::append);
+        identities.forEach(description::append);
         for (String argument : sharedArguments) {
             description.append(argument.length()).append(' ').append(argument);
         }

@@ -152,7 +152,8 @@ public final class Worker implements MessageHandler {
                 guest != null,
                 job.sources(),
                 job.broadcasts(),
-                0);
+                0,
+                job.computeReleasedFingerprint());
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry =

@@ -62,6 +62,7 @@ public sealed interface ControlMessage extends Message {
      * @param hasLocalRecovery whether the process can continue its lane and run a guest; see {@link LaneTable}
      * @param sources all that the version declares, also those without a partition
      * @param uptimeMillis the monotonic time since the process first tried to register; 0 from releases before 0.5.0
+     * @param releasedGraphFingerprint the {@code graphFingerprint} of the same code and arguments in release 0.4.0
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -83,7 +84,8 @@ public sealed interface ControlMessage extends Message {
             boolean hasLocalRecovery,
             List<DeclaredSource> sources,
             List<BroadcastIdentity> broadcasts,
-            long uptimeMillis)
+            long uptimeMillis,
+            String releasedGraphFingerprint)
             implements ControlMessage {
         public List<String> listSourceNames() {
             return sources.stream().map(DeclaredSource::name).toList();
@@ -135,7 +137,8 @@ public sealed interface ControlMessage extends Message {
                     hasLocalRecovery,
                     sources,
                     broadcasts,
-                    uptimeMillis);
+                    uptimeMillis,
+                    releasedGraphFingerprint);
         }
 
         public WorkerRegistration withAssignment() {
@@ -167,7 +170,8 @@ public sealed interface ControlMessage extends Message {
                     hasLocalRecovery,
                     sources,
                     broadcasts,
-                    newUptimeMillis);
+                    newUptimeMillis,
+                    releasedGraphFingerprint);
         }
     }
 

@@ -85,6 +85,12 @@ public sealed interface LookupMessage extends Message {
         }
     }
 
+    /** Asks a replica of shard 0 for a later notice of {@code knownVersion}, while no leader answers. */
+    record NoticeRequest(LayoutVersion knownVersion, long knownRevision) implements LookupMessage {}
+
+    /** The last notice that a storage node has from a leader. Later commits may exist. */
+    record RelayedNotice(JobNotice notice) implements LookupMessage {}
+
     /** Up to {@code size} entries of one collection, from the map key {@code start} on. */
     record PageRange(int stateId, byte[] start, int size) {}
 

@@ -34,7 +34,11 @@ public enum Role {
     private static final List<Rule> RULES = List.of(
             new Rule(Set.of(COORDINATOR, STORAGE), Backup.class),
             new Rule(Set.of(COORDINATOR, ADMIN), EditMessage.PurgeRequest.class),
-            new Rule(Set.of(STORAGE), BackupMessage.BackupAck.class, LookupMessage.LookupResponse.class),
+            new Rule(
+                    Set.of(STORAGE),
+                    BackupMessage.BackupAck.class,
+                    LookupMessage.LookupResponse.class,
+                    LookupMessage.RelayedNotice.class),
             new Rule(Set.of(COORDINATOR), LookupMessage.JobNotice.class, LookupMessage.TermReport.class),
             new Rule(Set.of(READER, ADMIN), LookupMessage.class),
             new Rule(Set.of(STORAGE, WORKER), DirectiveRejection.class),

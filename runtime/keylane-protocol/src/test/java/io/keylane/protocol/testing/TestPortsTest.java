@@ -12,7 +12,10 @@ final class TestPortsTest {
         var first = new TestPorts(Integer.getInteger("firstPort", 11_900));
         int port = first.takePort();
 
-        assertThat(new TestPorts(port).takePort()).isGreaterThan(port);
-        Reference.reachabilityFence(first);
+        try {
+            assertThat(new TestPorts(port).takePort()).isGreaterThan(port);
+        } finally {
+            Reference.reachabilityFence(first);
+        }
     }
 }

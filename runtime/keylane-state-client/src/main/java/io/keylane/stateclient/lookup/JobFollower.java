@@ -3,9 +3,11 @@ package io.keylane.stateclient.lookup;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.LookupMessage.JobLayout;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
+import io.keylane.protocol.message.LookupMessage.NoticeRequest;
 import io.keylane.protocol.message.LookupMessage.Subscription;
 import io.keylane.protocol.message.LookupMessage.TermReport;
 import io.keylane.protocol.message.TrafficClass;
@@ -69,10 +71,33 @@ final class JobFollower {
         var subscription = new Subscription(jobName, view == null ? null : view.getVersion(), loop.getNanos());
         coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), subscription));
         discardStaleViews();
+        if (view != null && isLeaderSilent()) {
+            requestMissedNotice(view);
+        }
         if (!isLeaderSilent() || (view != null && reachesStorage(view))) {
             contactNanos = loop.getNanos();
         }
         loop.schedule(Math.min(MAX_RENEWAL_INTERVAL_NANOS, maxStalenessNanos / 4), this::renewSubscription);
+    }
+
+    private void requestMissedNotice(JobView view) {
+        Placement placement = view.getLayout().placement();
+        var request = new NoticeRequest(view.getVersion(), view.getRevision());
+        for (int index = 0; index < Placement.REPLICA_COUNT; index++) {
+            transport.sendMessage(
+                    placement.nodes().get(placement.getReplica(0, index)).name(), request);
+        }
+    }
+
+    /** Such a notice describes a completed checkpoint, but does not confirm that it is the last. */
+    void handleRelayedNotice(JobNotice notice) {
+        JobView previous = latestView;
+        if (previous != null
+                && isLeaderSilent()
+                && previous.getVersion().equals(notice.version())
+                && notice.revision() > previous.getRevision()) {
+            latestView = new JobView(notice, previous.getLayout());
+        }
     }
 
     private boolean reachesStorage(JobView view) {

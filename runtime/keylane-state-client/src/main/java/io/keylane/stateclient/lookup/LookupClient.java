@@ -9,6 +9,7 @@ import io.keylane.protocol.message.LookupMessage.KeyQuery;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
 import io.keylane.protocol.message.LookupMessage.KeyStatus;
 import io.keylane.protocol.message.LookupMessage.LookupResponse;
+import io.keylane.protocol.message.LookupMessage.RelayedNotice;
 import io.keylane.protocol.message.LookupMessage.TermReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
@@ -144,13 +145,20 @@ public final class LookupClient implements MessageHandler {
             follower.handleReport(senderName, report);
         } else if (message instanceof JobNotice notice) {
             follower.handleNotice(notice);
-            List<PendingLookup> waitingLookups = List.copyOf(lookupsAwaitingNotice);
-            lookupsAwaitingNotice.clear();
-            for (PendingLookup pending : waitingLookups) {
-                for (PendingKey key : pending.keys) {
-                    if (key.state == null && key.earlyResult != null && verifyJob(pending)) {
-                        recheckEarlyResult(pending, key, key.earlyResult);
-                    }
+            recheckWaitingLookups();
+        } else if (message instanceof RelayedNotice relayed) {
+            follower.handleRelayedNotice(relayed.notice());
+            recheckWaitingLookups();
+        }
+    }
+
+    private void recheckWaitingLookups() {
+        List<PendingLookup> waitingLookups = List.copyOf(lookupsAwaitingNotice);
+        lookupsAwaitingNotice.clear();
+        for (PendingLookup pending : waitingLookups) {
+            for (PendingKey key : pending.keys) {
+                if (key.state == null && key.earlyResult != null && verifyJob(pending)) {
+                    recheckEarlyResult(pending, key, key.earlyResult);
                 }
             }
         }

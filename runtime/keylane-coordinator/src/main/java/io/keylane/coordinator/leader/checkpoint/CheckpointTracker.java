@@ -247,7 +247,7 @@ public final class CheckpointTracker {
     /** The epochs grow with the inverse square root of this time, so their index does not grow with the task count, up to the cap. */
     public static long computeExcessEpochNanos(int taskCount) {
         double taskRatio = Math.max(1, taskCount / 64.0);
-        return (long) Math.min(MAX_EXCESS_EPOCH_NANOS, EXCESS_EPOCH_NANOS * taskRatio * taskRatio);
+        return (long) Math.min((double) MAX_EXCESS_EPOCH_NANOS, EXCESS_EPOCH_NANOS * taskRatio * taskRatio);
     }
 
     /** Returns the number of unpublished epochs beyond which the interval grows. */

@@ -367,7 +367,11 @@ public final class WorkerRegistry {
     }
 
     private static boolean canReplayLog(WorkerSession tool, JobRecord job) {
-        return job.getLastGraphFingerprint().equals(tool.graphFingerprint) && canReadExchangeLog(tool, job);
+        String lastFingerprint = job.getLastGraphFingerprint();
+        boolean isReleasedVersion = !lastFingerprint.isEmpty()
+                && tool.registration != null
+                && lastFingerprint.equals(tool.registration.releasedGraphFingerprint());
+        return (lastFingerprint.equals(tool.graphFingerprint) || isReleasedVersion) && canReadExchangeLog(tool, job);
     }
 
     /** Stored output names its destinations by their indexes, and a deferring command may have stored no progress that maps them. */

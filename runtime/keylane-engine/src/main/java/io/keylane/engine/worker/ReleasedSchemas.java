@@ -1,0 +1,34 @@
+package io.keylane.engine.worker;
+
+import io.keylane.protocol.StateSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The states that the built-in operators declared in release 0.4.0, whose fingerprints cover them. */
+final class ReleasedSchemas {
+    private static final String EXTENT_FORMAT = "record(recordCount:long,minTimeMillis:long,maxTimeMillis:long)";
+    private static final Map<String, String> VALUE_FORMATS_BY_STATE = Map.of(
+            "ordering-sequence", "record(nextNumber:long,maxTimeMillis:long)",
+            "first-extent", EXTENT_FORMAT,
+            "second-extent", EXTENT_FORMAT);
+    private static final Set<String> ADDED_STATE_NAMES = Set.of("tested-records", "pane-progress");
+
+    private ReleasedSchemas() {}
+
+    static List<StateSchema> convertSchemas(List<StateSchema> schemas) {
+        return schemas.stream()
+                .filter(schema -> !ADDED_STATE_NAMES.contains(schema.state()))
+                .map(schema -> new StateSchema(
+                        schema.operator(),
+                        schema.state(),
+                        schema.kind(),
+                        schema.keyFormat(),
+                        schema.mapKeyFormat(),
+                        VALUE_FORMATS_BY_STATE.getOrDefault(schema.state(), schema.valueFormat()),
+                        schema.ttlMillis(),
+                        schema.isRemoved(),
+                        schema.timing()))
+                .toList();
+    }
+}
