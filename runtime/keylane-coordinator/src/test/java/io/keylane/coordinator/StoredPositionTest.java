@@ -86,6 +86,15 @@ final class StoredPositionTest {
     }
 
     @Test
+    void refusesNewVersionThatForgetsEndedPartition() {
+        startVersion(worker -> worker.hasInputEnded = true);
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 5000);
+        assertThat(cluster.getJob().recoveryPoint().positions()).allMatch(SourcePosition::hasEnded);
+
+        assertThat(startVersion(omitEnd(3)).refusal).contains("lack partition=3");
+    }
+
+    @Test
     void admitsRestartedWorkerOfBoundedSourceAfterAddition() {
         String fingerprint = startVersion(worker -> {}).graphFingerprint;
 

@@ -47,7 +47,6 @@ public final class PositionPlanner {
     public static @Nullable String findConflict(JobRecord job, WorkerRegistration worker) {
         String conflict = SourceRemovals.findConflict(
                 job.listCheckpointedPositions(), job.storedCatalog(), worker.listSourceNames(), worker.schemas());
-        conflict = conflict != null ? conflict : findForgottenPartition(job, worker);
         return conflict != null
                 ? conflict
                 : new OperatorConnections(
@@ -60,8 +59,8 @@ public final class PositionPlanner {
         for (DeclaredSource source : worker.sources()) {
             for (DeclaredSource.PartitionRange declared : source.ranges()) {
                 if (declared.range().endOffset() == OffsetRange.UNDECLARED_END
-                        && (job == null || !mayOmitPartition(job, worker, source.name(), declared.partition()))) {
-                    return "The end offsets of source='%s' lack partition=%d, and must name all %d partitions; an offset of 0 omits one"
+                        && (job == null || !mayOmitPartition(job, worker, source, declared.partition()))) {
+                    return "The end offsets of source='%s' lack partition=%d, and must name all %d partitions; an offset of 0 omits one. A HybridSource counts those of its history first"
                             .formatted(source.name(), declared.partition(), source.partitionCount());
                 }
             }
@@ -69,24 +68,35 @@ public final class PositionPlanner {
         return null;
     }
 
-    /** A version that has had an attempt named all partitions that existed then, so the others were added later. */
-    private static boolean mayOmitPartition(JobRecord job, WorkerRegistration worker, String source, int partition) {
-        List<SourcePosition> positions = job.recoveryPoint().positions().stream()
-                .filter(position -> position.source().equals(source))
-                .toList();
-        boolean hasVersionRun =
-                !positions.isEmpty() && worker.graphFingerprint().equals(job.getLastGraphFingerprint());
-        return positions.stream()
-                .filter(position -> position.partition() == partition)
-                .findFirst()
-                .map(position -> position.hasEnded() || (hasVersionRun && position.offset() == 0))
-                .orElse(hasVersionRun);
+    /**
+     * A version that has had an attempt named all partitions that existed then, so the others were added later. After an edit or an import,
+     * the last version is unknown: the partition must then have ended unread, and the worker must raise the end of no ended one.
+     */
+    private static boolean mayOmitPartition(
+            JobRecord job, WorkerRegistration worker, DeclaredSource source, int partition) {
+        Map<Integer, SourcePosition> positions =
+                indexPositions(job.recoveryPoint().positions()).getOrDefault(source.name(), Map.of());
+        SourcePosition position = positions.get(partition);
+        if (positions.isEmpty() || (position != null && position.offset() != 0)) {
+            return false;
+        } else if (!job.getLastGraphFingerprint().isEmpty()) {
+            return worker.graphFingerprint().equals(job.getLastGraphFingerprint());
+        }
+        return position != null
+                && position.hasEnded()
+                && source.ranges().stream()
+                        .noneMatch(declared -> isReopened(positions.get(declared.partition()), declared.range()));
+    }
+
+    private static boolean isReopened(@Nullable SourcePosition position, @Nullable OffsetRange range) {
+        return position != null && position.hasEnded() && range != null && range.endOffset() > position.offset();
     }
 
     /** Returns why no attempt can start on these workers now, or null. */
     public @Nullable Failure findFailure() {
         // A worker may have been admitted before an import set the positions.
         String conflict = findConflict(job, workers.get(0));
+        conflict = conflict != null ? conflict : findForgottenPartition(job, workers.get(0));
         Failure failure = conflict == null ? findReplacedInput() : new Failure(true, conflict, "", -1, -1);
         failure = failure == null ? findUnknownStart() : failure;
         return failure == null ? findUninspectedSource() : failure;
@@ -121,8 +131,7 @@ public final class PositionPlanner {
                     .forEach((partition, start) ->
                             partitions.put(partition, resolveStart(start, ranges.get(partition), storedIdentities)));
             stored.getOrDefault(source, Map.of()).forEach((partition, position) -> {
-                OffsetRange range = ranges.get(partition);
-                boolean reopens = position.hasEnded() && range != null && range.endOffset() > position.offset();
+                boolean reopens = isReopened(position, ranges.get(partition));
                 partitions.put(partition, reopens ? position.reopenPartition() : position.withRemoval(false));
             });
             positions.addAll(partitions.values());

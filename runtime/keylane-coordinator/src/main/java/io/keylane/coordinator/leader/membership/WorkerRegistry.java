@@ -260,9 +260,7 @@ public final class WorkerRegistry {
                             .formatted(registration.taskCount(), keyGroupCount));
             return;
         }
-        String schemaConflict = job == null
-                ? PositionPlanner.findForgottenPartition(null, registration)
-                : findUpgradeConflict(job, registration);
+        String schemaConflict = job == null ? null : findUpgradeConflict(job, registration);
         if (schemaConflict != null) {
             refuseWorker(session, schemaConflict);
             return;
@@ -326,7 +324,7 @@ public final class WorkerRegistry {
             refuseWorker(
                     session,
                     ("job='%s' has ended at an unaligned checkpoint, whose logged records need the previous operators and record formats."
-                                    + " Start a worker of that version, and stop the job before you change it")
+                                    + " Start a worker of that version, and stop the job before you change it. If its input is gone, 'savepoint create' with that version applies the records")
                             .formatted(registration.jobName()));
             return;
         }
@@ -339,9 +337,13 @@ public final class WorkerRegistry {
                             .formatted(registration.jobName()));
             return;
         }
-        String broadcastConflict = hasConflict || job == null ? null : BroadcastSources.findConflict(job, registration);
-        if (broadcastConflict != null) {
-            refuseWorker(session, broadcastConflict);
+        // This follows the refusals with requiredSources, after which a worker may register as the running version.
+        String inputConflict = hasConflict ? null : PositionPlanner.findForgottenPartition(job, registration);
+        if (inputConflict == null && !hasConflict && job != null) {
+            inputConflict = BroadcastSources.findConflict(job, registration);
+        }
+        if (inputConflict != null) {
+            refuseWorker(session, inputConflict);
             return;
         }
         session.isAdmitted = !hasConflict;
