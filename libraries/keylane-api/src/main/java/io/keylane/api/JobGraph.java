@@ -33,6 +33,7 @@ public final class JobGraph {
     private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
     private @Nullable Duration maxWatermarkDrift;
     private Set<String> postponedSources = Set.of();
+    private Set<String> missingSources = Set.of();
 
     /** Returns the graph that {@code job} defines for {@code arguments}. */
     public static JobGraph buildGraph(Job job, List<String> arguments) {
@@ -41,7 +42,14 @@ public final class JobGraph {
 
     /** Likewise, but {@link #isSourcePostponed} holds for {@code postponedSources}. */
     public static JobGraph buildGraph(Job job, List<String> arguments, Set<String> postponedSources) {
+        return buildGraph(job, arguments, postponedSources, Set.of());
+    }
+
+    /** Likewise, and {@link #listMissingSources} returns {@code missingSources}. */
+    public static JobGraph buildGraph(
+            Job job, List<String> arguments, Set<String> postponedSources, Set<String> missingSources) {
         JobGraph graph = new JobGraph();
+        graph.missingSources = Set.copyOf(missingSources);
         graph.postponedSources = Set.copyOf(postponedSources);
         job.defineGraph(graph, List.copyOf(arguments));
         if (graph.nodes.isEmpty()) {
@@ -95,6 +103,18 @@ public final class JobGraph {
      */
     public boolean isSourcePostponed(String name) {
         return postponedSources.contains(name);
+    }
+
+    /**
+     * Returns the sources that the job's last workers had and that this graph still lacks, while a command replays their exchange log. Code
+     * that derives sources from the current state of another system must add its own. They are not read, so their input need not exist.
+     */
+    public List<String> listMissingSources() {
+        List<String> addedNames = listSourceNames();
+        return missingSources.stream()
+                .filter(name -> !addedNames.contains(name))
+                .sorted()
+                .toList();
     }
 
     /** Adds a table that each worker holds completely, and that any keyed function can read as of a time. */

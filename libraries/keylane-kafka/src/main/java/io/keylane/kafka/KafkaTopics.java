@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads several topics as one stream. Each topic is a source of its own, with its own offsets and added partitions. */
 public final class KafkaTopics {
@@ -47,19 +48,23 @@ public final class KafkaTopics {
         TOPICS_BY_CLUSTER.clear();
     }
 
-    /** Adds the source {@code name.TOPIC} for each of {@code topics}, and returns their union. A worker that joins others omits the topics that they lack. */
+    /** Adds the source {@code name.TOPIC} for each of {@code topics}, and returns their union. A worker that joins others omits the topics that they lack, and a command that replays the exchange log has exactly those of the last workers. */
     public static <T> DataStream<T> readTopics(
             JobGraph graph, String name, Collection<String> topics, Function<String, Source<T>> createSource) {
         if (topics.isEmpty()) {
             throw new IllegalArgumentException("topics of name='%s' must not be empty".formatted(name));
         }
-        List<String> readTopics = topics.stream()
-                .filter(topic -> !graph.isSourcePostponed(name + "." + topic))
+        String prefix = name + ".";
+        Stream<String> deletedTopics = graph.listMissingSources().stream()
+                .filter(source -> source.startsWith(prefix))
+                .map(source -> source.substring(prefix.length()));
+        List<String> readTopics = Stream.concat(topics.stream(), deletedTopics)
+                .filter(topic -> !graph.isSourcePostponed(prefix + topic))
                 .toList();
         return uniteStreams((readTopics.isEmpty() ? topics : readTopics)
                 .stream()
                         .sorted()
-                        .map(topic -> graph.readFrom(name + "." + topic, createSource.apply(topic)))
+                        .map(topic -> graph.readFrom(prefix + topic, createSource.apply(topic)))
                         .toList());
     }
 

@@ -41,7 +41,22 @@ class KafkaTopicsTest extends BrokerFixture {
 
     @Test
     void omitsTopicThatRunningWorkersLack() {
-        Job job = new Job() {
+        JobGraph graph = JobGraph.buildGraph(createJob(), List.of("orders-eu", "orders-us"), Set.of("input.orders-eu"));
+
+        assertThat(graph.listSourceNames()).containsExactly("input.orders-us");
+        assertThat(graph.getNodes()).hasSize(1);
+    }
+
+    @Test
+    void addsDeletedTopicOfLastWorkers() {
+        JobGraph graph = JobGraph.buildGraph(
+                createJob(), List.of("orders-us"), Set.of(), Set.of("input.orders-eu", "other.orders-asia"));
+
+        assertThat(graph.listSourceNames()).containsExactly("input.orders-eu", "input.orders-us");
+    }
+
+    private Job createJob() {
+        return new Job() {
             @Override
             public String getName() {
                 return "orders";
@@ -53,10 +68,5 @@ class KafkaTopicsTest extends BrokerFixture {
                         .build());
             }
         };
-
-        JobGraph graph = JobGraph.buildGraph(job, List.of("orders-eu", "orders-us"), Set.of("input.orders-eu"));
-
-        assertThat(graph.listSourceNames()).containsExactly("input.orders-us");
-        assertThat(graph.getNodes()).hasSize(1);
     }
 }

@@ -7,6 +7,7 @@ import io.keylane.engine.worker.Worker;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -24,6 +25,7 @@ public final class ReplayWorker implements AutoCloseable {
      * Starts the worker.
      *
      * @param classPath that of the job's workers, without the libraries of the distribution in {@code homeDirectory}
+     * @param positions those that the job has stored
      * @param onRefusal receives the reason if the coordinators refuse it
      */
     public ReplayWorker(
@@ -32,13 +34,14 @@ public final class ReplayWorker implements AutoCloseable {
             Configuration configuration,
             List<Path> classPath,
             Path homeDirectory,
+            List<SourcePosition> positions,
             Consumer<String> onRefusal) {
         Job job = WorkerRole.loadJob(configuration);
         PreparedJob prepared = WorkerRole.prepareJob(
                 configuration,
                 job,
                 JobCode.computeWorkerHash(job, classPath, homeDirectory),
-                () -> PreparedJob.prepareJob(job, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), 1));
+                () -> PreparedJob.prepareReplay(job, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), positions));
         prepared.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(configuration, graph));
         WorkerSettings settings = WorkerConfiguration.createWorkerSettings(configuration);
         mainLoop = environment.getMainLoop();

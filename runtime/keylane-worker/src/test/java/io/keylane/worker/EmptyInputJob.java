@@ -27,11 +27,15 @@ public final class EmptyInputJob implements Job {
         if (arguments.size() != 1) {
             throw new IllegalArgumentException("Expected one argument, the topic");
         }
-        graph.readFrom("source", new Source<String>() {
+        graph.readFrom("source", createSource(arguments.get(0)));
+    }
+
+    static Source<String> createSource(String topic) {
+        return new Source<>() {
             @Override
             public List<PartitionOffset> discoverPartitions() {
-                if (!arguments.get(0).equals("input")) {
-                    throw new ConnectorException("Topic '%s' does not exist".formatted(arguments.get(0)));
+                if (!topic.equals("input")) {
+                    throw new ConnectorException("Topic '%s' does not exist".formatted(topic));
                 }
                 return List.of(new PartitionOffset(0, "topic-id", 42));
             }
@@ -40,6 +44,6 @@ public final class EmptyInputJob implements Job {
             public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
                 throw new AssertionError("No test assigns a partition");
             }
-        });
+        };
     }
 }

@@ -20,6 +20,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,6 +76,44 @@ public record PreparedJob(
             boundaries.put(read.name(), PartitionDiscovery.discoverBoundaries(read, startPositions));
             keyMovements.put(read.name(), read.source().discoverKeyMovement());
         }
+        return openConnectors(job, arguments, graphs, discoveryGraph, startPositions, keyMovements, boundaries, sources);
+    }
+
+    /**
+     * Prepares one task for a command that replays the exchange log. It has the sources of {@code storedPositions}, which a topic pattern
+     * may no longer match, and does not reach their input.
+     */
+    public static PreparedJob prepareReplay(Job job, List<String> arguments, List<SourcePosition> storedPositions) {
+        List<SourcePosition> positions =
+                storedPositions.stream().filter(position -> !position.isRemoved()).toList();
+        Set<String> storedSources = positions.stream().map(SourcePosition::source).collect(Collectors.toSet());
+        List<String> currentSources = JobGraph.buildGraph(job, arguments).listSourceNames();
+        Set<String> postponedSources = new HashSet<>(currentSources);
+        postponedSources.removeAll(storedSources);
+        Set<String> missingSources = new HashSet<>(storedSources);
+        currentSources.forEach(missingSources::remove);
+        JobGraph taskGraph = JobGraph.buildGraph(job, arguments, postponedSources, missingSources);
+        JobGraph discoveryGraph = JobGraph.buildGraph(job, arguments, postponedSources, missingSources);
+        return openConnectors(
+                job,
+                arguments,
+                List.of(taskGraph),
+                discoveryGraph,
+                positions,
+                Map.of(),
+                Map.of(),
+                DeclaredSource.describeGraph(discoveryGraph));
+    }
+
+    private static PreparedJob openConnectors(
+            Job job,
+            List<String> arguments,
+            List<JobGraph> graphs,
+            JobGraph discoveryGraph,
+            List<SourcePosition> startPositions,
+            Map<String, KeyMovement> keyMovements,
+            Map<String, List<PartitionBoundary>> boundaries,
+            List<DeclaredSource> sources) {
         graphs.forEach(PreparedJob::openSinks);
         openSinks(discoveryGraph);
         return new PreparedJob(

@@ -55,6 +55,7 @@ final class LogReplayer {
                     configuration,
                     Jobs.appendJobJars(classPath).stream().map(Path::of).toList(),
                     Installation.getCurrent().homeDirectory(),
+                    client.describeOutput().positions(),
                     failure::set);
             try (worker) {
                 Supplier<@Nullable String> findFailure = () ->
