@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Numbers the events of each card in the order of their arrival. Arguments are NAME=VALUE pairs: input, output, and optionally archive (a rolling
- * sink), delay-micros (per event), chained, drift-millis, and servers with live-offsets (the topic "input" follows the files).
+ * sink), delay-micros (per event), chained, drift-millis, table-format (a class name), and servers with live-offsets (the topic "input" follows the files).
  */
 public final class FileJob implements Job {
     public record Event(String card, String merchant, long index, long time) {}
@@ -33,7 +33,9 @@ public final class FileJob implements Job {
         arguments.forEach(argument -> options.put(argument.split("=", 2)[0], argument.split("=", 2)[1]));
         JsonFormat<Event> eventFormat = JsonFormat.forClass(Event.class);
         JsonFormat<Result> resultFormat = JsonFormat.forClass(Result.class);
-        Source<Event> source = JsonLinesSource.create(Path.of(options.get("input")), eventFormat);
+        Source<Event> source = options.containsKey("table-format")
+                ? TableSource.create(Path.of(options.get("input")), createTableFormat(options.get("table-format")), Event.class)
+                : JsonLinesSource.create(Path.of(options.get("input")), eventFormat);
         if (options.containsKey("live-offsets")) {
             KafkaSource topic = KafkaSource.builder(KafkaCluster.builder(options.get("servers")).build(), "input").setFormerPartitionCounts().build();
             source = HybridSource.create(
@@ -65,6 +67,15 @@ public final class FileJob implements Job {
             results.keyBy(Result::merchant, Serializers.STRING, Serializers.forRecord(Result.class))
                     .process("merchant", new CountFunction())
                     .writeTo(JsonLinesSink.create(output, "merchants", resultFormat));
+        }
+    }
+
+    /** The distribution lacks ParquetFormat. */
+    private static TableFormat createTableFormat(String className) {
+        try {
+            return (TableFormat) Class.forName(className).getConstructor().newInstance();
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalArgumentException("Cannot create table-format=" + className, exception);
         }
     }
 

@@ -6,12 +6,14 @@ import signal
 import time
 
 from file_records import FileConsumer, find_violations, read_results, write_input
+from file_tables import convert_input, find_parquet_jars
 from harness import KeylaneCluster, log_event, run_script, wait_until
 
 
 def add_options(parser):
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--mode", choices=["aligned", "chained", "elastic"], default="aligned")
+    parser.add_argument("--format", choices=["jsonl", "csv", "parquet", "delta"], default="jsonl")
     parser.add_argument("--seconds", type=int, default=200)
 
 
@@ -20,9 +22,13 @@ def run_scenario(options, cleanup, directory):
     events = write_input(directory / "input", 25, options.seconds * 12, options.seed)
     arguments = [f"input={directory / 'input'}", f"output={directory / 'output'}", f"archive={directory / 'archive'}", "delay-micros=2000",
                  "drift-millis=600000", *(["chained=true"] if options.mode == "chained" else [])]
+    library_jars = find_parquet_jars(directory) if options.format in ("parquet", "delta") else []
+    if options.format != "jsonl":
+        convert_input(directory / "input", options.format, library_jars)
+        arguments.append("table-format=io.keylane." + ("parquet.ParquetFormat" if library_jars else "files.CsvFormat"))
     settings = ["--set=checkpoint.mode=elastic", "--set=worker.local-recovery=true"] if options.mode == "elastic" else []
     consumer = FileConsumer(cleanup, directory / "output" / "cards", directory / "consumed")
-    keylane = KeylaneCluster(cleanup, directory, "FileJob")
+    keylane = KeylaneCluster(cleanup, directory, "FileJob", library_jars=library_jars)
     keylane.start_cluster(*arguments, options=settings)
     faults = ["kill-worker", "pause-worker", "kill-worker", "kill-node", "crash", "rescale", "restore", "import"]
     generator.shuffle(faults)
