@@ -28,7 +28,8 @@ def add_options(parser):
 def write_events(directory, generator):
     """Each key is in one file, and an event's line is index // FILE_COUNT + 1."""
     steps = sorted(SOURCE_STEPS.union(*STEPS_BY_BRANCH.values()))
-    events = [{"key": f"key-{index % FILE_COUNT}-{generator.randrange(15)}", "index": index, "step": generator.choice(steps) if generator.random() < 0.3 else ""}
+    events = [{"key": f"key-{index % FILE_COUNT}-{generator.randrange(15)}", "index": index,
+               "step": generator.choice(steps) if generator.random() < 0.3 else ""}
               for index in range(EVENT_COUNT)]
     directory.mkdir()
     for file_index in range(FILE_COUNT):

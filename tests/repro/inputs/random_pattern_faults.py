@@ -17,6 +17,7 @@ KEY_COUNT = 60
 def add_options(parser):
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--elastic", action="store_true")
 
 
 class InputTopic:
@@ -71,7 +72,8 @@ def run_scenario(options, cleanup, directory):
     for topic in topics:
         topic.send_events()
     keylane = KeylaneCluster(cleanup, directory, "PatternJob")
-    keylane.start_cluster(kafka.servers)
+    settings = ["--set=checkpoint.mode=elastic"] if options.elastic else []
+    keylane.start_cluster(kafka.servers, options=settings)
     for round_index in range(options.rounds + 1):
         is_last = round_index == options.rounds
         if is_crash := generator.random() < 0.5:
@@ -94,7 +96,7 @@ def run_scenario(options, cleanup, directory):
                 topic.set_end(generator.randint(read_counts.get(topic.name, 0), len(topic.positions)))
         ends = [f"{topic.name}={','.join(map(str, topic.end_offsets))}" for topic in topics if topic.end_offsets]
         log_event(f"is_crash={is_crash} {signal_number.name} of {broker_id}, partitions={[topic.partition_count for topic in topics]} ends={ends}")
-        keylane.start_cluster(kafka.servers, *ends, worker_count=generator.choice([1, 2, 3]))
+        keylane.start_cluster(kafka.servers, *ends, worker_count=generator.choice([1, 2, 3]), options=settings)
         if not options.control:
             kafka.start_node(broker_id)
         topics[0].add_partitions(1)

@@ -29,7 +29,9 @@ class ReplayPreparationTest {
     @Test
     void hasSourcesOfLastWorkersWithoutReachingTheirInput() {
         List<SourcePosition> positions = List.of(
-                createPosition("read"), createPosition("deleted"), createPosition("removed").withRemoval(true));
+                createPosition("read"),
+                createPosition("deleted"),
+                createPosition("removed").withRemoval(true));
 
         PreparedJob job = PreparedJob.prepareReplay(new PatternJob(), List.of("new", "read", "removed"), positions);
 

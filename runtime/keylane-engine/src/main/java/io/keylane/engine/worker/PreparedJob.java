@@ -76,7 +76,8 @@ public record PreparedJob(
             boundaries.put(read.name(), PartitionDiscovery.discoverBoundaries(read, startPositions));
             keyMovements.put(read.name(), read.source().discoverKeyMovement());
         }
-        return openConnectors(job, arguments, graphs, discoveryGraph, startPositions, keyMovements, boundaries, sources);
+        return openConnectors(
+                job, arguments, graphs, discoveryGraph, startPositions, keyMovements, boundaries, sources);
     }
 
     /**
@@ -84,9 +85,11 @@ public record PreparedJob(
      * may no longer match, and does not reach their input.
      */
     public static PreparedJob prepareReplay(Job job, List<String> arguments, List<SourcePosition> storedPositions) {
-        List<SourcePosition> positions =
-                storedPositions.stream().filter(position -> !position.isRemoved()).toList();
-        Set<String> storedSources = positions.stream().map(SourcePosition::source).collect(Collectors.toSet());
+        List<SourcePosition> positions = storedPositions.stream()
+                .filter(position -> !position.isRemoved())
+                .toList();
+        Set<String> storedSources =
+                positions.stream().map(SourcePosition::source).collect(Collectors.toSet());
         List<String> currentSources = JobGraph.buildGraph(job, arguments).listSourceNames();
         Set<String> postponedSources = new HashSet<>(currentSources);
         postponedSources.removeAll(storedSources);
