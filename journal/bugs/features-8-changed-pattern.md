@@ -23,3 +23,15 @@ Rejected without building them:
 **Cost.** Each record tests its key's stored records again. A key has about 5 to 15 more bytes, and one per stored record.
 A pattern with an exclusion exchanges and orders all records, and counts the late ones among them. It stores those that pass an exclusion, and scans them once per key and restart.
 On 1,000,000 records, of which 17% fit a predicate, such a pattern took 40 s, and 12 s on 0.4.0, with equal output: one run each, on a shared machine. That includes the cost of core-2.
+
+**Is that work needless?** No part that mattered was. `keylane run` processed 1,000,000 records of 2,000 keys on three shared cores, with equal output from each variant with the exclusion:
+
+| Job | CPU seconds of each run |
+|---|---|
+| The pattern with its exclusion, on 0.4.0 | 14 |
+| Without the exclusion, so only 15% of the records are ordered | 16, 18 |
+| Only the ordering of all records | 22, 30 |
+| With the exclusion | 33, 43, 58 |
+| The same, without writing matches that a record has left unchanged | 32, 37 |
+
+The rest comes from ordering all records, and from storing and expiring those that pass an exclusion. A changed exclusion needs both. The one avoidable write gained less than the runs varied, so it stays.
