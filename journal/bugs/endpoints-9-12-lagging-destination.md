@@ -14,14 +14,16 @@
 The replaced worker would then store a start marker before those records, and the next takeover would repeat them. So the worker neither reads nor writes until an epoch completes that it has acknowledged after its fence.
 The failure was first reported as a connector outage, which would have excluded the one worker that a quota hits, and so restarted the job.
 
-**Tests.** `PublisherTest.publishesToOtherDestinationWhileOneFails` and the four tests after it. The simulation has one destination, so `RandomSimulationTest` was also run on a build that reopens that one: seeds 0 to 199 of its four modes passed.
+**Tests.** `PublisherTest.publishesToOtherDestinationWhileOneFails` and the four tests after it. Nine of their cases fail on a build that never reopens. The simulation has one destination, so `RandomSimulationTest` was also run on a build that reopens that one: seeds 0 to 199 of its four modes passed.
 The quota's script passed twice, but no writer failed in those runs, so they prove little. A quota of 300 bytes/s and a pause of 200 s each caused a reopening: the other cluster had no gap above 1.5 s, and both ended with equal output in attempt 1.
 Two runs with five outputs, fenced writers and killed workers, one of them elastic, had 17 reopenings and each result once and in order.
 
 **Cost.** With several destinations, a worker keeps visible output until its progress is stored, at most 32 MiB more. A reopening takes a second and two checkpoints. During an outage the job runs on, and storage keeps its log until 64 MiB of output are held.
 
 **Open.** After a restart for another reason, such as a lost worker, all destinations still wait for the slowest: `PublisherTest.failsToPublishWhileTakeoverOfOtherDestinationIsSlow`.
-This was designed, but not built. `DeferredOutput` already lets checkpoints pass a takeover, but only on one worker and for stream 0 of each later attempt. Workers would need a barrier per destination and attempt, because a key may move between streams.
+A prototype started each destination, and reported the takeover as complete, once that destination's streams were finished. The expected failure passed, as did the other 263 cases of `PublisherTest`.
+But after a second crash, the third attempt knew only the outboxes of the second. The slow destination never got its record of the first, and the job stopped with "no progress record". So it was left out.
+The rest was designed, but not built. `DeferredOutput` already lets checkpoints pass a takeover, but only on one worker and for stream 0 of each later attempt. Workers would need a barrier per destination and attempt, because a key may move between streams.
 A destination that is down is harder: without its progress, nothing shows that it is ahead of coordinators that have lost their log, and a later takeover would take that progress for the new attempt's.
 A `ConnectorException` of one destination still stops the job, as its contract says.
 

@@ -16,6 +16,7 @@ or stops the job, but cannot change the order. So an unknown retention counts as
 
 **Remaining.** The job stops with the expired offset if the spool is full, or if another process continues below the log start. So it does if an attempt ends after the merge has passed all copies and before the next checkpoint.
 Timestamps may be wrong, so no record can be emitted before the scan, and those that Kafka removes meanwhile must be stored somewhere. Only a spool in replicated storage would outlast the worker, and a source has no access to that.
+For a full spool no fix exists: the unscanned input may hold an earlier record of any key, so a removed record can be neither emitted nor kept, and any storage is finite. A replicated spool for the other case was not tried.
 
 **Tests.** `AddedPartitionTest.keepsOrderOfRecordsThatExpireDuringScan` reverses keys if old records skip the scan, and fails if the spool is not read. It replaces the four tests of the skip in `RecordMergerTest`.
 Also `RecordSpoolTest`, and `PermissionsTest.ignoresUnusedBrokerThatRefusesAuthentication` for the case without DescribeConfigs.
