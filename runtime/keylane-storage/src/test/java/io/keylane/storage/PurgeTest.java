@@ -11,6 +11,8 @@ import io.keylane.protocol.testing.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PurgeTest {
     @Test
@@ -33,9 +35,40 @@ final class PurgeTest {
         assertThat(runRound(cluster, tool, 4, checkpoint).hasRewritten()).isFalse();
     }
 
-    /** Returns the final response of node d, for shard 0. */
+    @ParameterizedTest(name = "editCount={0}")
+    @ValueSource(ints = {1, 2})
+    void deletesLogWithAbortedEpochsAboveTheLastCommit(int editCount) {
+        StorageCluster cluster = new StorageCluster(1, StorageCluster.SMALL_SETTINGS);
+        ModelJob job = new ModelJob(cluster, 1, 2);
+        job.runEpochs(1);
+        for (int count = 0; count < 4; count++) {
+            job.stageEpoch();
+        }
+        cluster.runFor(100);
+        List<CheckpointId> edits = new ArrayList<>();
+        while (edits.size() < editCount) {
+            job.startNewAttempt();
+            job.runEpochs(1);
+            edits.add(job.state.completed);
+        }
+        job.state.publishedEpoch = job.state.completed.epoch();
+
+        runRound(cluster, cluster.simulation.startNode("tool"), "a", 1, edits.get(0));
+
+        job.isPublishing = false;
+        job.runEpochs(5);
+        cluster.restartNode("a");
+        job.verifyNode("a");
+    }
+
     private static PurgeResponse runRound(
             StorageCluster cluster, SimulatedNode tool, long purgeId, CheckpointId checkpoint) {
+        return runRound(cluster, tool, "d", purgeId, checkpoint);
+    }
+
+    /** Returns the final response of {@code nodeName}, for shard 0. */
+    private static PurgeResponse runRound(
+            StorageCluster cluster, SimulatedNode tool, String nodeName, long purgeId, CheckpointId checkpoint) {
         List<PurgeResponse> responses = new ArrayList<>();
         tool.getTransport().setHandler((sender, message) -> responses.add((PurgeResponse) message));
         for (int count = 0;
@@ -43,7 +76,8 @@ final class PurgeTest {
                         && responses.stream()
                                 .noneMatch(response -> response.waitReason().isEmpty());
                 count++) {
-            tool.getTransport().sendMessage("d", new PurgeRequest(purgeId, 1, checkpoint, new int[] {0}, new int[0]));
+            tool.getTransport()
+                    .sendMessage(nodeName, new PurgeRequest(purgeId, 1, checkpoint, new int[] {0}, new int[0]));
             cluster.runFor(100);
         }
         PurgeResponse response = responses.get(responses.size() - 1);

@@ -25,6 +25,7 @@ public final class LogFile {
     private @Nullable CheckpointId minCheckpoint;
     private boolean hasCopiedOutboxes;
     private long maxEpoch;
+    private long maxCopiedOutboxEpoch;
     private long weightBytes;
     private boolean hasUnreadableBytes;
 
@@ -57,7 +58,7 @@ public final class LogFile {
         if (record instanceof LogRecord.Outboxes outboxes) {
             hasCopiedOutboxes = true;
             for (OutboxRange range : outboxes.ranges()) {
-                maxEpoch = Math.max(maxEpoch, range.throughEpoch());
+                maxCopiedOutboxEpoch = Math.max(maxCopiedOutboxEpoch, range.throughEpoch());
             }
         }
         return entry;
@@ -107,7 +108,11 @@ public final class LogFile {
 
     /** Returns the highest epoch of any segment or outbox. An aborted attempt can put it above the checkpoint's. */
     public long getMaxEpoch() {
-        return maxEpoch;
+        return Math.max(maxEpoch, maxCopiedOutboxEpoch);
+    }
+
+    public long getMaxCopiedOutboxEpoch() {
+        return maxCopiedOutboxEpoch;
     }
 
     public long getWeightBytes() {

@@ -270,19 +270,35 @@ public final class LogTrimmer {
             if (file.hasUnreadableBytes() && !isDiskFull() && !areShardsServing()) {
                 return;
             }
-            if (file.getMaxEpoch() > job.getProgress().getPublishedEpoch()
-                    || job.getShards().stream().anyMatch(shard -> needsFile(shard, file))) {
+            if (mayHaveUnpublishedOutput(file) || job.getShards().stream().anyMatch(shard -> needsFile(shard, file))) {
                 continue;
             }
             if (weightBytes - file.getWeightBytes() < retainedBytes && file.getNumber() > lastPurgedFileNumber) {
                 return;
             }
-            job.getShards().forEach(shard -> shard.getHistory().discardThrough(file.getMaxEpoch()));
+            long discardedEpoch = Math.min(file.getMaxEpoch(), job.getProgress().getPublishedEpoch());
+            job.getShards().forEach(shard -> shard.getHistory().discardThrough(discardedEpoch));
             weightBytes -= file.getWeightBytes();
             deletedBytes += file.getWeightBytes();
             job.discardIncompleteSegments(file);
             log.deleteFile(file);
         }
+    }
+
+    /**
+     * A job without workers never passes the epochs of an aborted attempt, so a purge cannot wait for that. Each segment that precedes a
+     * published commit is published too, or aborted.
+     */
+    private boolean mayHaveUnpublishedOutput(LogFile file) {
+        long publishedEpoch = job.getProgress().getPublishedEpoch();
+        if (file.getMaxEpoch() <= publishedEpoch) {
+            return false;
+        }
+        return file.getNumber() > lastPurgedFileNumber
+                || file.getMaxCopiedOutboxEpoch() > publishedEpoch
+                || job.getShards().stream()
+                        .noneMatch(shard -> shard.committed.epoch() <= publishedEpoch
+                                && !file.getMaxCheckpoint().isAfter(shard.committed));
     }
 
     /**
