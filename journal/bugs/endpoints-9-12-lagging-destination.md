@@ -16,6 +16,7 @@ The failure was first reported as a connector outage, which would have excluded 
 
 **Tests.** `PublisherTest.publishesToOtherDestinationWhileOneFails` and the four tests after it. Nine of their cases fail on a build that never reopens. The simulation has one destination, so `RandomSimulationTest` was also run on a build that reopens that one: seeds 0 to 199 of its four modes passed.
 The quota's script passed twice, but no writer failed in those runs, so they prove little. A quota of 300 bytes/s and a pause of 200 s each caused a reopening: the other cluster had no gap above 1.5 s, and both ended with equal output in attempt 1.
+A later run of that script with 300 bytes/s passed with one reopening in its log.
 Two runs with five outputs, fenced writers and killed workers, one of them elastic, had 17 reopenings and each result once and in order.
 
 **Cost.** With several destinations, a worker keeps visible output until its progress is stored, at most 32 MiB more. A reopening takes a second and two checkpoints. During an outage the job runs on, and storage keeps its log until 64 MiB of output are held.
