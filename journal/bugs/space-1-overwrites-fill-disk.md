@@ -42,3 +42,11 @@ report that they serve the shard and have flushed beyond it. The outdated replic
 **Tests.** `RepairSpaceTest` replaces the store's expected failure, because only the node knows its peers. It also checks that the runs stay while one peer is absent. On disks of 175 MiB, the real node was current about 10 s after its start, in one run.
 
 **Limit.** The copies of several jobs do not reserve space against each other.
+
+## The second copy
+
+A step of a purge was considered for a shard whose merge does not fit: it rewrites only the oldest run, without the keys of the newer ones. If those have overwritten a share `o` of it,
+the disk holds `1 + o` and the output takes `1 - o`. So it needs twice the live bytes for any `o`, and the test has 1.75 times. It was not built.
+Less needs a merge that frees its inputs by key range, and so runs that cover part of a shard. Boundaries, copies and savepoints all assume whole runs.
+
+[history2-1](history2-1-full-disk-keeps-free-extents.md) was a separate stall on disks that do have this space.
