@@ -26,6 +26,9 @@ final class AdminRoutes {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration STATUS_BACKUP_TIMEOUT = Duration.ofMillis(500);
 
+    /** Below the response timeout of a command, so that it can print the cause. */
+    private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(5);
+
     private final NodeContext context;
     private final Coordinator coordinator;
     private final RatisLog log;
@@ -38,10 +41,12 @@ final class AdminRoutes {
 
     void addRoutes() {
         for (boolean isImport : new boolean[] {true, false}) {
-            addConfirmedRoute(
-                    "POST",
-                    isImport ? "/imports/delete" : "/jobs/delete",
-                    query -> awaitResult(callLeader(leader -> leader.deleteJob(query.get("job"), isImport))));
+            context.addAdminRoute("POST", isImport ? "/imports/delete" : "/jobs/delete", query -> {
+                Boolean isDeleted = awaitResult(callLeader(leader -> leader.deleteJob(query.get("job"), isImport)));
+                // A repeated request would find no job.
+                awaitBackup(Leader::awaitClusterBackup, REQUEST_TIMEOUT);
+                return isDeleted;
+            });
         }
         context.addAdminRoute("GET", "/cluster", query -> callLeader(Leader::describeCluster));
         for (boolean isDecommissioned : new boolean[] {true, false}) {
@@ -160,7 +165,7 @@ final class AdminRoutes {
     private void addConfirmedRoute(String method, String path, AdminHandler handler) {
         context.addAdminRoute(method, path, query -> {
             Object response = handler.handleRequest(query);
-            awaitResult(callLeader(Leader::awaitClusterBackup));
+            awaitBackup(Leader::awaitClusterBackup, BACKUP_TIMEOUT);
             return response;
         });
     }
@@ -169,9 +174,18 @@ final class AdminRoutes {
     private void addJobRoute(String method, String path, AdminHandler handler) {
         context.addAdminRoute(method, path, query -> {
             Object response = handler.handleRequest(query);
-            awaitResult(callLeader(leader -> leader.awaitBackups(query.get("job"))));
+            awaitBackup(leader -> leader.awaitBackups(query.get("job")), BACKUP_TIMEOUT);
             return response;
         });
+    }
+
+    private void awaitBackup(Function<Leader, CompletableFuture<Boolean>> call, Duration timeout)
+            throws InterruptedException {
+        var isSynced = callLeader(call).completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS);
+        if (!awaitResult(isSynced, timeout.multipliedBy(2))) {
+            throw new IllegalStateException("Too few storage nodes have synced the coordinators' backup. Start those"
+                    + " that are down, on an empty directory if their data is lost, and repeat the command");
+        }
     }
 
     private <T> T callLeader(Function<Leader, T> call) throws InterruptedException {

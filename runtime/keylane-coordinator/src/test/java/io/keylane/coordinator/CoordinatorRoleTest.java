@@ -69,4 +69,21 @@ final class CoordinatorRoleTest {
             assertThat(cluster.failures).isEmpty();
         }
     }
+
+    @Test
+    void namesMissingBackupBeforeClientTimeout(@TempDir Path directory) throws Exception {
+        try (LoopbackCluster cluster = new LoopbackCluster(directory, false)) {
+            ScriptedCluster.COORDINATOR_NAMES.forEach(name -> cluster.startNode(name, new CoordinatorRole()));
+            cluster.startStorageNodes(3);
+            cluster.startWorker("worker-0", 12, 2);
+            cluster.waitForStatus(status -> status.jobState() == JobState.RUNNING && status.lastCheckpoint() != null);
+            cluster.stopNode("storage-1");
+            cluster.stopNode("storage-2");
+            Thread.sleep(4000); // The leader applies a commit without its backup after 3 s.
+            String leader = cluster.waitForStatus(status -> true).leader();
+
+            assertThatThrownBy(() -> cluster.postJson(leader, "/pins", Map.of(), PinnedCheckpoint.class))
+                    .hasMessageContaining("Too few storage nodes have synced the coordinators' backup");
+        }
+    }
 }

@@ -1,6 +1,7 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.leader.backup.BackupHolders;
@@ -15,6 +16,7 @@ import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
 import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -88,6 +90,25 @@ final class JobBackupTest {
         assertThat(cluster.getStatus().diagnosis())
                 .contains("fewer than 2 available replicas")
                 .doesNotContain("cut off");
+    }
+
+    @KnownIssue("copies-2: a pin reveals the last commit, which lacks its backup while two holders are down.")
+    @Test
+    void failsToConfirmPinWithOneReplica() {
+        cluster.startWorkers();
+        cluster.runUntilState(JobState.RUNNING, 1);
+        listHolders().subList(0, 2).forEach(name -> cluster.simulation
+                .findRunningNode(name)
+                .setPaused(true));
+        cluster.runForMillis(10_000);
+
+        var confirmation = cluster.getLeader()
+                .pinCheckpoint("job")
+                .thenCompose(pin -> cluster.getLeader().awaitBackups("job"));
+        cluster.runForMillis(10_000);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(confirmation).isCompleted());
     }
 
     @Test
