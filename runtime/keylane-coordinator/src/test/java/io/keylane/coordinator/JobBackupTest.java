@@ -97,14 +97,13 @@ final class JobBackupTest {
     void failsToConfirmPinWithOneReplica() {
         cluster.startWorkers();
         cluster.runUntilState(JobState.RUNNING, 1);
-        listHolders().subList(0, 2).forEach(name -> cluster.simulation
-                .findRunningNode(name)
-                .setPaused(true));
+        listHolders()
+                .subList(0, 2)
+                .forEach(name -> cluster.simulation.findRunningNode(name).setPaused(true));
         cluster.runForMillis(10_000);
 
-        var confirmation = cluster.getLeader()
-                .pinCheckpoint("job")
-                .thenCompose(pin -> cluster.getLeader().awaitBackups("job"));
+        var confirmation = cluster.getLeader().pinCheckpoint("job").thenCompose(pin -> cluster.getLeader()
+                .awaitBackups("job"));
         cluster.runForMillis(10_000);
 
         assertThatExceptionOfType(AssertionError.class)

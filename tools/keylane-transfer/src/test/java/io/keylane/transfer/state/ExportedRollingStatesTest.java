@@ -1,6 +1,7 @@
 package io.keylane.transfer.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,6 +16,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.TimeRanges;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.load.ExportFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -116,6 +118,19 @@ class ExportedRollingStatesTest {
     void marksInputThatShorterWindowOfEarlierReleaseHasExpired() throws IOException {
         assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + "\n" + HEAD_LINE.formatted(1449))))
                 .isEqualTo(449);
+    }
+
+    /** An import of that release has lengthened the window at 490, after the records up to 440 had expired. Then a record at 100 arrived. */
+    @KnownIssue("copies-1: release 0.4.0 has not recorded what had expired before its own import.")
+    @Test
+    void failsToMarkInputThatExpiredBeforeImportOfEarlierRelease() throws IOException {
+        String lines = "\n{'operator':'op','key':1,'state':'features-nodes','map_key':1,'value':'','expiry':1099}\n"
+                + HEAD_LINE.formatted(1449);
+
+        long maxMissedTime = computeMaxMissedTime(importState(exportAsEarlierRelease() + lines));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(maxMissedTime).isGreaterThanOrEqualTo(440));
     }
 
     @Test
