@@ -9,10 +9,14 @@
 
 **Cause.** Only the ranges of `discoverPartitions` had `UNDECLARED_END`. A hybrid source calls `listPartitions`, which gave such a partition the end 0, as if the job had omitted it on purpose.
 
-**Fix.** Both methods report `UNDECLARED_END`. The partition also has no start offset, which any wrapper keeps: a new job then waits, and the worker's log names the partition. An existing job needs no start offset.
+**Fix.** Both methods report `UNDECLARED_END`. The partition also has no start offset, which a wrapper usually keeps: a new job then waits, and the worker's log names the partition. An existing job needs no start offset.
 
-**Open.** Behind a wrapper that drops ranges, a later version that forgets a partition ends it at its stored offset. The source cannot tell that from a partition that was added while the version ran, and the coordinators see no end offsets at all. The upgrade steps ask wrappers to keep the range.
-`StoredPositionTest.failsToRefuseForgottenPartitionOfNewVersionWithoutRanges` is the expected failure.
+**Second fix.** Behind a wrapper that drops ranges, a later version that forgot a partition still ended it at its stored offset, because its start offset equaled any unknown one.
+It is now `PartitionOffset.UNDECLARED_END_OFFSET`, from which each constructor restores the undeclared end. `BoundedTopicTest.marksPartitionWithoutEndOffsetBehindWrapperThatDropsRanges` failed without that.
+`StoredPositionTest.refusesForgottenPartitionOfNewVersionBehindWrapperThatDropsRanges` replaces the expected failure. Neither runs real processes.
+
+**Open.** A wrapper that also replaces the start offset passes on only the partition's number and identity. The source could still throw, as in 0.4.0, but it cannot tell a forgotten partition from an added one, so endpoints-7 would return.
+The upgrade steps ask wrappers to keep the range. `StoredPositionTest.failsToRefuseForgottenPartitionBehindWrapperThatReplacesStartOffsets` is the expected failure.
 
 **Wrong guess.** A first version passed the unknown offset to the sampler of moved keys too. By the code, a restarted worker could then report other boundaries for a hybrid source than its peers.
 

@@ -86,7 +86,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
-        // A new job must not omit a partition without an end offset, even if a wrapper drops its range.
+        // No version may omit a partition without an end offset, even if a wrapper drops its range.
         return discoverStarts().stream()
                 .map(start -> lacksEndOffset(start.partition()) ? withholdStartOffset(start) : start)
                 .toList();
@@ -102,7 +102,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                     topic);
         }
         return new PartitionOffset(
-                start.partition(), start.identity(), PartitionOffset.UNKNOWN_OFFSET, 0, start.range());
+                start.partition(), start.identity(), PartitionOffset.UNDECLARED_END_OFFSET, 0, start.range());
     }
 
     private List<PartitionOffset> discoverStarts() {
@@ -300,7 +300,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                 .mapToObj(index -> new PartitionOffset(
                         index,
                         description.id().toString(),
-                        PartitionOffset.UNKNOWN_OFFSET,
+                        lacksEndOffset(index) ? PartitionOffset.UNDECLARED_END_OFFSET : PartitionOffset.UNKNOWN_OFFSET,
                         0,
                         new OffsetRange(
                                 PartitionOffset.UNKNOWN_OFFSET,

@@ -100,7 +100,21 @@ class BoundedTopicTest extends BrokerFixture {
 
         assertThat(source.discoverPartitions())
                 .map(PartitionOffset::offset)
-                .containsExactly(0L, 0L, PartitionOffset.UNKNOWN_OFFSET);
+                .containsExactly(0L, 0L, PartitionOffset.UNDECLARED_END_OFFSET);
+    }
+
+    @Test
+    void marksPartitionWithoutEndOffsetBehindWrapperThatDropsRanges() {
+        source = KafkaSource.builder(cluster, topic)
+                .endAtOffsets(Map.of(0, 2L, 1, 0L))
+                .build();
+        var hybrid = HybridSource.create(HybridSource.createFinishedHistory(0), source, List.of(0L, 0L, 0L));
+
+        assertThat(List.of(source.discoverPartitions(), source.listPartitions(), hybrid.discoverPartitions()))
+                .allSatisfy(partitions -> assertThat(partitions)
+                        .map(found -> new PartitionOffset(found.partition(), found.identity(), found.offset()))
+                        .map(PartitionOffset::getEndOffset)
+                        .containsExactly(OffsetRange.NO_END, OffsetRange.NO_END, OffsetRange.UNDECLARED_END));
     }
 
     @Test

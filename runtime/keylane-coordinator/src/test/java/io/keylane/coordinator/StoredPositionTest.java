@@ -69,17 +69,21 @@ final class StoredPositionTest {
         assertThat(startVersion(addPartition().andThen(omitEnd(4))).refusal).contains("lack partition=4");
     }
 
-    @KnownIssue("verdict-1: without its range, a forgotten partition equals one whose start offset is only unknown.")
     @Test
-    void failsToRefuseForgottenPartitionOfNewVersionWithoutRanges() {
+    void refusesForgottenPartitionOfNewVersionBehindWrapperThatDropsRanges() {
         startVersion(worker -> {});
 
-        ScriptedWorker next = startVersion(worker -> worker.startPositions = worker.startPositions.stream()
-                .map(start -> start.partition() == 3
-                        ? new SourcePosition(
-                                SOURCE, 3, start.identity(), PartitionOffset.UNKNOWN_OFFSET, start.watermark())
-                        : start)
-                .toList());
+        ScriptedWorker next = startVersion(wrapLastPartition(PartitionOffset.UNDECLARED_END_OFFSET));
+
+        assertThat(next.refusal).contains("lack partition=3");
+    }
+
+    @KnownIssue("verdict-1: without its range and its start offset, a forgotten partition equals any other.")
+    @Test
+    void failsToRefuseForgottenPartitionBehindWrapperThatReplacesStartOffsets() {
+        startVersion(worker -> {});
+
+        ScriptedWorker next = startVersion(wrapLastPartition(0));
 
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(next.refusal).contains("partition=3"));
@@ -264,6 +268,23 @@ final class StoredPositionTest {
                         Stream.of(new SourcePosition(
                                 SOURCE, 4, worker.startPositions.get(0).identity(), 0, Long.MIN_VALUE)))
                 .toList();
+    }
+
+    /** Declares partition 3 as a wrapper does that creates it anew, with a constructor of release 0.4.0. */
+    private static Consumer<ScriptedWorker> wrapLastPartition(long offset) {
+        return worker -> {
+            SourcePosition start = worker.startPositions.get(3);
+            var wrapped = new PartitionOffset(3, start.identity(), offset);
+            worker.startPositions = Stream.concat(
+                            worker.startPositions.stream().limit(3),
+                            Stream.of(new SourcePosition(SOURCE, 3, start.identity(), offset, start.watermark())))
+                    .toList();
+            worker.ranges = Map.of(
+                    SOURCE,
+                    Stream.ofNullable(wrapped.range())
+                            .map(range -> new PartitionRange(3, range))
+                            .toList());
+        };
     }
 
     private static Consumer<ScriptedWorker> omitEnd(int partition) {

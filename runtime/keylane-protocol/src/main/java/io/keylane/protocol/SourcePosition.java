@@ -43,7 +43,7 @@ public record SourcePosition(
 
     /** Is true only in a worker's registration. */
     public boolean isOffsetUnknown() {
-        return offset == PartitionOffset.UNKNOWN_OFFSET;
+        return offset == PartitionOffset.UNKNOWN_OFFSET || offset == PartitionOffset.UNDECLARED_END_OFFSET;
     }
 
     public static int countPartitions(List<SourcePosition> positions, String source) {

@@ -71,7 +71,7 @@ public final class HybridSource<T> implements Source<T> {
             partitions.add(new PartitionOffset(
                     historyCount + found.partition(),
                     String.format(Locale.ROOT, "%s after %d partitions of history", found.identity(), historyCount),
-                    offset,
+                    found.getEndOffset() == OffsetRange.UNDECLARED_END ? PartitionOffset.UNDECLARED_END_OFFSET : offset,
                     0,
                     new OffsetRange(
                             offset, found.range() == null ? 0 : found.range().endOffset())));

@@ -18,6 +18,18 @@ public record PartitionOffset(
     /** See {@link Source#discoverPartitions}. It exceeds each known offset. */
     public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
+    /**
+     * The unknown start offset of a partition with {@link OffsetRange#UNDECLARED_END}. It implies that end, because a wrapper can copy
+     * the offset without the range.
+     */
+    public static final long UNDECLARED_END_OFFSET = UNKNOWN_OFFSET - 1;
+
+    public PartitionOffset {
+        if (range == null && offset == UNDECLARED_END_OFFSET) {
+            range = new OffsetRange(0, OffsetRange.UNDECLARED_END);
+        }
+    }
+
     public PartitionOffset(int partition, String identity, long offset) {
         this(partition, identity, offset, 0);
     }
