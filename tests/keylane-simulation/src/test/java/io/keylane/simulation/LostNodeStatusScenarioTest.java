@@ -291,17 +291,50 @@ class LostNodeStatusScenarioTest extends Scenario {
                 .containsExactly(follower.getName());
     }
 
-    @KnownIssue("dashboard-13: while other workers remain, only the next attempt records a loss.")
     @Test
-    void failsToListLossOfWorkerDuringBackoff() {
-        cluster.getDestination().setAvailable(false);
-        runWithInputUntil(() -> getStatus().reason().contains("back-off of 10000 ms"));
+    void listsLossOfWorkerDuringBackoffOnceAndAtItsTime() {
+        startLongBackoff();
 
         getWorker(1).kill();
         runWithInput(Duration.ofSeconds(5));
+        assertThat(listWorkerLosses()).hasSize(1);
+        long lossMillis = listWorkerLosses().get(0).epochMillis();
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(listWorkerLosses()).hasSize(1));
+        cluster.getDestination().setAvailable(true);
+        runWithInput(Duration.ofSeconds(20));
+        assertThat(listWorkerLosses()).extracting(Incident::epochMillis).containsExactly(lossMillis);
+    }
+
+    @Test
+    void keepsWorkerThatWasOnlyPausedDuringBackoff() {
+        startLongBackoff();
+
+        getWorker(1).setPaused(true);
+        runWithInput(Duration.ofSeconds(5));
+        getWorker(1).setPaused(false);
+        cluster.getDestination().setAvailable(true);
+        runWithInput(Duration.ofSeconds(8));
+        assertThat(getStatus().workers()).hasSameSizeAs(cluster.getWorkers()).allMatch(worker -> worker.taskCount() > 0);
+
+        int lossCount = listWorkerLosses().size();
+        getWorker(1).kill();
+        runWithInput(Duration.ofSeconds(5));
+        assertThat(listWorkerLosses()).hasSize(lossCount + 1);
+    }
+
+    @Test
+    void listsNoLossAfterLeaderChangeDuringBackoff() {
+        startLongBackoff();
+
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(8));
+
+        assertThat(listWorkerLosses()).isEmpty();
+    }
+
+    private void startLongBackoff() {
+        cluster.getDestination().setAvailable(false);
+        runWithInputUntil(() -> getStatus().reason().contains("back-off of 10000 ms"));
     }
 
     private List<Incident> listWorkerLosses() {

@@ -223,11 +223,16 @@ final class AttemptScheduler {
         return null;
     }
 
-    /** Returns the record of a lost worker that no next attempt can carry, because no worker is left; or null. */
+    /** Returns the record of a lost worker if no next attempt can carry it now, because of a back-off or because no worker is left; or null. */
     Change.@Nullable RecordIncident planLossRecord(JobRecord job) {
-        return !workers.getAdmitted().isEmpty() || job.recoveryPoint().isFinished()
+        // Workers reach a new leader one by one.
+        boolean isLossKnown = workers.getAdmitted().isEmpty()
+                || (job.lifecycle() instanceof Lifecycle.BackingOff
+                        && context.clock.hasElapsed(lastEmptyNanos, context.timeouts.disconnect()));
+        return !isLossKnown || job.recoveryPoint().isFinished()
                 ? null
                 : exclusions.listUnrecordedIncidents(job).stream()
+                        .filter(incident -> incident.cause() == StoredIncident.Cause.WORKER_LOST)
                         .findFirst()
                         .map(Change.RecordIncident::new)
                         .orElse(null);
