@@ -21,3 +21,12 @@ that the old topic took. So there a partition now has one batch in flight. A mod
 **Tests.** `RecreatedOutputTest`, which rewrites the request's topic id.
 
 **Cost.** On 4.0, stored records cannot change their partition, so a topic that is recreated with fewer stops the job until the missing ones are added. A partition takes one batch per round trip there; that is not measured.
+
+**Why that stop has no fix.** Let the killed writer have sent a batch for a partition that the new topic lacks. A takeover cannot learn whether that request is still on its way, and Kafka bounds no such delay.
+
+1. Kafka 4.0 appends the batch if a partition of that name exists when it arrives, and has no state of the producer. Without transactions, such state exists only per partition, so nothing can fence the batch while its partition is missing.
+2. If the takeover omits the records and the batch never arrives, they are lost.
+3. If it writes them to another partition, and that partition is added before the batch arrives, they appear twice.
+
+So only the original partition can take them, where Kafka refuses the second copy. The job could add it only with Alter on the topic, and would move the keys of all its other producers and consumers.
+Transactions would fence the batch, but are rejected above. The stop is therefore an assumption in the guarantees. `RecreatedOutputTest.failsToPublishStoredRecordOfMissingPartition` shows it, and then that the added partition accepts the delayed batch.

@@ -13,7 +13,15 @@ That left about 60 takeovers in a row that all fail, and a last transaction of 0
 
 **Wrong guess.** That only a transaction's own producer id can write its marker.
 
-**What remains.** That request needs Alter on the cluster. Without it, Kafka offers no way to end the transaction; the job stops and names the permission. That message has no test. An omitted marker of 0.1.0 with a former id still stops the job, because its records may be the only copy.
+**What remains.** That request needs Alter on the cluster. Without it, Kafka offers no way to end the transaction; the job stops and names the permission. An omitted marker of 0.1.0 with a former id still stops the job, because its records may be the only copy.
+
+**Why that has no fix.** It is an assumption in the guarantees, for three reasons:
+
+1. Only a marker ends an open transaction. Kafka's `ProducerStateManager` never expires a producer that has one, so committed readers wait until retention has removed its records.
+2. Only `WriteTxnMarkers` appends a marker. A client needs Alter for it. A coordinator sends it only for the current transaction of a transactional id, and a former producer id can only repeat its last `EndTxn`.
+3. No reserve prevents the change of the id. Each takeover must take an epoch to fence its predecessor before it repairs anything, any number of them can crash in between, and an epoch has 15 bits.
+
+`ReplicatedTopicTest.failsToEndTransactionOfFormerProducerIdWithoutAlter` shows the stop and its message. Its proxy returns the authorizer's error.
 
 **Test.** `RepeatedTakeoverTest.leavesEpochsForTakeoversAfterEachTransactionOfProducerId` sets the coordinator's epoch close to its limit. It also covers takeovers on both sides of the change. `ReplicatedTopicTest.writesOmittedMarkerAfterTakeoversHaveExhaustedProducerEpochs` has Kafka omit a marker, and then sets the epoch that the failed takeovers would leave.
 

@@ -15,7 +15,7 @@
 - A slow broker gets one partition count check at a time. They accumulated without a bound.
 - The topics are described by an idle broker. A busy one lost its turn.
 
-**Tests.** `ConnectionTest`.
+**Tests.** `ConnectionTest`. Its `failsToPublishRecordWithOneRequest` counts the requests behind the following limit.
 
 **Limit.** A transaction takes several consecutive requests, so the latency is a multiple of `KafkaProducer`'s: 12 to 13 s at 1.5 s per request, and 33 to 57 s at 4 s (one run each, one broker).
 

@@ -8,7 +8,7 @@ the segments and their blocks each copied. The `OverloadDetector` ignores as muc
 **Fix.** A task starts with as many records as its part of the budget for incomplete checkpoints holds values of 16 MiB, and at least one per worker. That is 2 on this heap; from 768 MiB per task on, nothing changes.
 The exchange's first grants and the detector use the same number. Staging also [copies less](storage-6-large-record-exhausts-heap.md).
 
-**What remains.** With many workers, one record from each can still exceed a small heap.
+**What remains.** With many workers, one record from each can still exceed a small heap (`FlowControllerTest.failsToFitFirstLargeRecordsOfManyWorkersInSmallHeap`, which checks the limit and runs no job).
 
 **Test.** `TaskMemoryTest.admitsFewRecordsOfUnknownCostOnSmallHeap`.
 

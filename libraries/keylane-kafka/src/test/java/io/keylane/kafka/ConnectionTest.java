@@ -1,13 +1,16 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.kafka.client.BrokerCall;
 import io.keylane.kafka.client.ClusterView;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +56,29 @@ class ConnectionTest extends BrokerFixture {
 
             TestOutput.assertVisibleOutput(sink, writer, source);
             assertThat(source.describeOutage()).isEmpty();
+        }
+    }
+
+    @KnownIssue("reports-2: a publication consists of consecutive requests, and each takes one response time.")
+    @Test
+    void failsToPublishRecordWithOneRequest() {
+        KafkaSink<String> sink = TestOutput.openSink(cluster, topic);
+        try (StreamWriter writer = sink.getDestination().openStream(topic, 0)) {
+            writer.startAttempt(new byte[1]);
+            TestOutput.publishRecords(sink, writer, List.of("a"), 1);
+            List<ApiKeys> requests = new CopyOnWriteArrayList<>();
+            proxy.setRequestDelay(apiKey -> {
+                // Metadata requests are also periodic.
+                if (apiKey != ApiKeys.METADATA) {
+                    requests.add(apiKey);
+                }
+                return 0;
+            });
+
+            TestOutput.publishRecords(sink, writer, List.of("b"), 2);
+
+            assertThat(requests).contains(ApiKeys.PRODUCE);
+            assertThatThrownBy(() -> assertThat(requests).hasSize(1)).isInstanceOf(AssertionError.class);
         }
     }
 

@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -10,6 +11,7 @@ import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -216,6 +218,28 @@ class RecreatedOutputTest {
         }
     }
 
+    @KnownIssue(
+            "An assumption: a delayed batch can reach the missing partition once it is added, so its records cannot move.")
+    @Test
+    void failsToPublishStoredRecordOfMissingPartition() throws Exception {
+        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(2, 1);
+        try (StreamWriter second = openStream()) {
+            assertThatThrownBy(() -> assertThatNoException().isThrownBy(() -> publishValues(second, 1, "a")))
+                    .isInstanceOf(AssertionError.class)
+                    .hasMessageContaining("Add partitions");
+        }
+
+        // A copy in partition 0 would now be a duplicate.
+        broker.setPartitionCount(topic, 2);
+        while (source.discoverPartitions().size() < 2) {
+            Thread.sleep(20);
+        }
+        batch.deliverRequest();
+        try (var reader = new TestReader(source, source.discoverPartitions())) {
+            assertThat(reader.readThrough("a")).containsExactly("a");
+        }
+    }
+
     /** The first batch could be refused for the deleted topic, and the second appended to the new one. */
     @Test
     void sendsNoBatchWhilePreviousOneIsUnanswered() throws Exception {
@@ -238,15 +262,19 @@ class RecreatedOutputTest {
         }
     }
 
-    /** Returns a killed writer's request with the value "a" for partition 0. It has the new topic's id, since Kafka 4.0 reads only the name. */
     private RequestProxy.HeldRequest recreateTopicWithBatchInFlight(int formerCount) throws Exception {
+        return recreateTopicWithBatchInFlight(formerCount, 0);
+    }
+
+    /** Returns a killed writer's request with the value "a" for {@code partition}. It has the new topic's id, since Kafka 4.0 reads only the name. */
+    private RequestProxy.HeldRequest recreateTopicWithBatchInFlight(int formerCount, int partition) throws Exception {
         broker.createTopic(new NewTopic(topic, formerCount, (short) 1).configs(TestOutput.SEQUENCE_CONFIG));
         KafkaCluster cluster = openConnectors(Map.of());
         String formerId = getTopicIdText();
         StreamWriter former = openStream();
         former.startAttempt(new byte[1]);
         var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
-        var publication = CompletableFuture.runAsync(() -> publishValues(former, 0, "a"));
+        var publication = CompletableFuture.runAsync(() -> publishValues(former, partition, "a"));
         byte[] frame = interception.get().frame();
         former.close();
         assertThatThrownBy(publication::get).hasMessageContaining("closed");

@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -11,6 +12,7 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -33,6 +35,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -336,6 +340,37 @@ class ReplicatedTopicTest {
             }
             assertThat(unmarked.transferValue("b")).containsExactly("a", "b");
             assertThat(marked.transferValue("b")).containsExactly("a", "b");
+        }
+    }
+
+    @KnownIssue("An assumption: only WriteTxnMarkers ends a transaction of a former producer id, and it needs Alter.")
+    @Test
+    void failsToEndTransactionOfFormerProducerIdWithoutAlter() throws Exception {
+        try (var unmarked = new OpenTopic("denied-unmarked", List.of(3), Map.of());
+                var marked = new OpenTopic("denied-marked", List.of(1), Map.of())) {
+            commitWithOmittedMarker(unmarked, marked, "denied");
+            first.setProducerEpoch("keylane-denied-0", Short.MAX_VALUE - 1);
+            KafkaCluster proxied = KafkaCluster.builder(first.getProxy().getAddress())
+                    .setAllowsUnsafeTopics(true)
+                    .setProperty("client.id", "denied")
+                    .build();
+            // These brokers have no authorizer, so the proxy returns its error.
+            third.getProxy().setResponseEditor("denied", response -> {
+                if (response instanceof WriteTxnMarkersResponse markers) {
+                    var topic = markers.data().markers().get(0).topics().get(0);
+                    topic.partitions().get(0).setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
+                }
+            });
+
+            try (StreamWriter takeover = TestOutput.openSink(proxied, "denied-marked")
+                    .getDestination()
+                    .openStream("denied", 0)) {
+                assertThatThrownBy(() -> assertThatNoException().isThrownBy(takeover::readProgress))
+                        .isInstanceOf(AssertionError.class)
+                        .hasMessageContaining("Grant the job Alter");
+            } finally {
+                third.getProxy().setResponseEditor("denied", null);
+            }
         }
     }
 

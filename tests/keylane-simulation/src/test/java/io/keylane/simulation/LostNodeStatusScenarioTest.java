@@ -1,7 +1,6 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,7 +9,6 @@ import io.keylane.coordinator.admin.Finding.Cause;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.simulation.cluster.Host;
-import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -314,7 +312,9 @@ class LostNodeStatusScenarioTest extends Scenario {
         getWorker(1).setPaused(false);
         cluster.getDestination().setAvailable(true);
         runWithInput(Duration.ofSeconds(8));
-        assertThat(getStatus().workers()).hasSameSizeAs(cluster.getWorkers()).allMatch(worker -> worker.taskCount() > 0);
+        assertThat(getStatus().workers())
+                .hasSameSizeAs(cluster.getWorkers())
+                .allMatch(worker -> worker.taskCount() > 0);
 
         int lossCount = listWorkerLosses().size();
         getWorker(1).kill();

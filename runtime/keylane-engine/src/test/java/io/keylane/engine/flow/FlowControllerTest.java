@@ -1,7 +1,10 @@
 package io.keylane.engine.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.Limits;
+import io.keylane.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class FlowControllerTest {
@@ -21,6 +24,20 @@ class FlowControllerTest {
 
         runRounds(1000, 10 * MILLISECOND, 10, 0);
         assertThat(flow.getLimitRecordCount()).as("70 ms at 1 ms per record").isBetween(68L, 72L);
+    }
+
+    @KnownIssue("stress-11: each worker may send one record to each task before any is measured.")
+    @Test
+    void failsToFitFirstLargeRecordsOfManyWorkersInSmallHeap() {
+        long heapBytes = 384 << 20;
+        var budget = new EffectBudget(heapBytes / 6, 2, heapBytes);
+
+        long recordCount = FlowController.computeInitialBytes(32, budget.getMaxInitialRecordCount())
+                / PendingBytes.RECORD_OVERHEAD_BYTES;
+
+        assertThatThrownBy(
+                        () -> assertThat(recordCount * Limits.MAX_VALUE_BYTES).isLessThan(heapBytes))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -1,11 +1,13 @@
 package io.keylane.coordinator.leader.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.CoordinatorSettings.Checkpoints;
 import io.keylane.coordinator.admin.CheckpointPhase;
 import io.keylane.coordinator.admin.PhaseDuration;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,23 @@ final class CheckpointIntervalTest {
         recordCheckpoints(20, 2000);
         recordCheckpoints(80, 100);
         assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(70);
+    }
+
+    /** The input takes 70% of the CPU time, and each checkpoint 20 ms, so the job keeps up from an interval of 67 ms. */
+    @KnownIssue("known4-19: the interval returns to 30 ms as soon as the lag is below that of a backlog.")
+    @Test
+    void failsToCatchUpIfOnlyLongIntervalLeavesEnoughCpuTime() {
+        recordCheckpoints(2000, 150);
+        long lagMillis = 0;
+        for (int index = 0; index < 5000; index++) {
+            long intervalMillis = Duration.ofNanos(interval.getNanos()).toMillis();
+            lagMillis = Math.max(0, lagMillis + 20 - intervalMillis * 3 / 10);
+            var drain = new PhaseDuration(CheckpointPhase.DRAIN, Math.min(lagMillis + 20, 300) * 1000, "worker");
+            interval.recordCheckpoint(List.of(drain), lagMillis > 2000);
+        }
+
+        long finalLagMillis = lagMillis;
+        assertThatThrownBy(() -> assertThat(finalLagMillis).isLessThan(1000)).isInstanceOf(AssertionError.class);
     }
 
     @Test
