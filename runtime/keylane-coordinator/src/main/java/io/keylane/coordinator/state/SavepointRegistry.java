@@ -76,7 +76,7 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
         return formerLinks;
     }
 
-    /** Returns those links of the name of {@code job} that restores and imports connect to it. Releases before 0.5.0 recorded none, so then all may. */
+    /** Returns those links of the name of {@code job} that restores and imports connect to it, by their origin or by replacing an instance. Releases before 0.5.0 recorded none, so then all may. */
     private static List<InstanceLink> selectOwnLinks(JobRecord job, List<InstanceLink> namedLinks) {
         if (job.isImported()
                 && namedLinks.stream()
@@ -91,7 +91,7 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
                     .filter(link -> link.streamInstanceIds().anyMatch(instanceIds::contains))
                     .toList();
         } while (instanceIds.addAll(
-                ownLinks.stream().flatMap(InstanceLink::streamInstanceIds).toList()));
+                ownLinks.stream().flatMap(link -> Stream.concat(link.streamInstanceIds(), Stream.of(link.replacedInstanceId()))).filter(instanceId -> !instanceId.isEmpty()).toList()));
         return ownLinks;
     }
 

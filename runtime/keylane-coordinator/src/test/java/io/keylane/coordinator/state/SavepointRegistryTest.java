@@ -11,6 +11,8 @@ import io.keylane.protocol.StateCatalog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SavepointRegistryTest {
     private static final JobRecord LIVE_JOB = JobRecord.create(
@@ -96,6 +98,19 @@ final class SavepointRegistryTest {
         importJob("second", "shadow", "a");
 
         assertThat(listErasedLocations("second")).isEmpty();
+    }
+
+    /** The replacing state is that of the shadow, or of an export that names no instance. */
+    @ParameterizedTest
+    @ValueSource(strings = {"shadow", ""})
+    void listsNoSavepointOfReplacedInstanceForItsShadow(String parentInstanceId) {
+        createJob("first", "a");
+        registerSavepoint(monday);
+        importJob("second", "shadow", "a");
+        importJob("first", "current", parentInstanceId);
+
+        assertThat(listErasedLocations("second")).isEmpty();
+        assertThat(listErasedLocations("first")).containsExactly(monday);
     }
 
     private List<SavepointLocation> listErasedLocations(String jobName) {
