@@ -11,7 +11,7 @@ Savepoints and exports omitted the skips, so a backfill after a restore or impor
 A mirror has other offsets, so a restore on one dropped the skips. A portable savepoint now has the fingerprint of the position after each skipped record, and the restore finds the record by it.
 `findOffset` would read the mirror to its end for each skip, in search of duplicates, so `Source.findRecord` omits that check. An offset without a record, such as a transaction marker, gets no fingerprint, which would identify the preceding record.
 
-Each skipped record expires in the original at last, so a schedule then lost its fingerprint. A savepoint now keeps those of its base, and a round those of the previous one, also after a key's rotation
+Each skipped record expires in the original at last, so a schedule then lost its fingerprint. A savepoint now keeps those of its base, and a round those of [any in its parent](erasures-2-schedule-loses-fingerprint-of-skip.md), also after a key's rotation
 (`translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint`, which does not cover the writer's part).
 
 **An assumption remains.** Nothing identifies the record if the savepoint is not portable, or the original lost it before the first portable one (`failsToTranslateSkipOfExpiredRecord`). The restore names such a skip, and continues.

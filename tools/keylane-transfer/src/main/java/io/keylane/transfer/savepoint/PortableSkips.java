@@ -8,7 +8,10 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.transfer.session.Futures;
 import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,21 +23,38 @@ import org.jspecify.annotations.Nullable;
 final class PortableSkips {
     private PortableSkips() {}
 
-    /** Keeps the fingerprints of {@code earlierSkips}, from an earlier savepoint, since their records may have expired. */
-    static List<SavedSkip> addFingerprints(JobGraph graph, List<SavedSkip> skips, List<SavedSkip> earlierSkips)
+    static List<SavedSkip> addFingerprints(JobGraph graph, List<SavedSkip> skips)
             throws IOException {
         return mapSkips(skips, skip -> {
-            SavedSkip earlier = earlierSkips.stream()
-                    .filter(candidate -> candidate.withFingerprint(null).equals(skip))
-                    .findFirst()
-                    .orElse(skip);
             Source<?> source = SavedSource.findSource(graph, skip.source());
             String value = source == null ? null : findFingerprint(source, skip, skip.offset() + 1);
             // The fingerprint after an offset without a record identifies an earlier record.
             return source == null || value == null || value.equals(findFingerprint(source, skip, skip.offset()))
-                    ? earlier
+                    ? skip
                     : skip.withFingerprint(value);
         });
+    }
+
+    /** Gives each skip without a fingerprint that of the first of {@code savepoints} which has one, since its record may have expired. */
+    static List<SavedSkip> addEarlierFingerprints(List<SavedSkip> skips, List<SavepointStorage> savepoints) throws IOException {
+        List<SavedSkip> newSkips = new ArrayList<>(skips);
+        for (SavepointStorage savepoint : savepoints) {
+            if (newSkips.stream().allMatch(skip -> skip.fingerprint() != null)) {
+                break;
+            }
+            readSkips(savepoint).forEach(earlier -> Collections.replaceAll(newSkips, earlier.withFingerprint(null), earlier));
+        }
+        return newSkips;
+    }
+
+    /** Returns none for an incomplete or damaged savepoint, or that of another user in the same parent. */
+    private static List<SavedSkip> readSkips(SavepointStorage savepoint) throws IOException {
+        try {
+            SavepointManifest manifest = SavepointSeries.tryReadManifest(savepoint);
+            return manifest == null ? List.of() : manifest.listSkips();
+        } catch (AccessDeniedException exception) {
+            return List.of();
+        }
     }
 
     /** Omits and reports each skip whose record it cannot find. {@code copies} maps each translated position to that in the copy. */

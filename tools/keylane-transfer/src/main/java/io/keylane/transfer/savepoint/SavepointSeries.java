@@ -3,7 +3,6 @@ package io.keylane.transfer.savepoint;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.node.StartupException;
 import io.keylane.storage.object.ObjectStoreException;
-import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -21,23 +20,35 @@ import org.jspecify.annotations.Nullable;
  * no part of it, so a job that starts again on empty state never causes the deletion of its predecessor's.
  */
 public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
+    private static final String TIME_PATTERN = "\\d{8}T\\d{6}Z";
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    /** The next savepoint, the one whose runs it shares, and the skips of the previous one. */
+    /** The next savepoint, the one whose runs it shares, and the earlier ones of all series in the parent, newest first. */
     public record Round(
             String jobInstanceId,
             SavepointStorage storage,
             @Nullable SavepointStorage base,
-            List<SavedSkip> earlierSkips) {}
+            List<SavepointStorage> earlierSavepoints) {}
 
     public interface Deleter {
         void deleteSavepoint(SavepointStorage storage) throws IOException;
     }
 
-    /** The base is the newest savepoint with an intact manifest, if the next one can share its runs. An encrypted one needs a key. */
+    /** Refuses to continue an encrypted series without a key. */
     public Round planRound(Instant now) throws IOException {
         List<String> names = listNames();
+        SavepointStorage base = findBase(names);
+        List<SavepointStorage> earlierSavepoints = parent.listChildNames().stream()
+                .filter(name -> name.matches(TIME_PATTERN + "-.+"))
+                .sorted(Comparator.reverseOrder())
+                .map(parent::resolveChild)
+                .toList();
+        return new Round(jobInstanceId, selectNext(names, now), base, earlierSavepoints);
+    }
+
+    /** Returns the newest savepoint with an intact manifest, if the next one can share its runs. */
+    private @Nullable SavepointStorage findBase(List<String> names) throws IOException {
         OperatorKeys keys = parent.access.keys();
         for (String name : names) {
             SavepointStorage storage = parent.resolveChild(name);
@@ -49,14 +60,13 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
                         "%s is encrypted. Name a key with --encryption-key, or another PARENT for unencrypted savepoints"
                                 .formatted(storage));
             }
-            SavepointStorage base = keys.canShareRuns(manifest.findWrappedKey()) ? storage : null;
-            return new Round(jobInstanceId, selectNext(names, now), base, manifest.listSkips());
+            return keys.canShareRuns(manifest.findWrappedKey()) ? storage : null;
         }
-        return new Round(jobInstanceId, selectNext(names, now), null, List.of());
+        return null;
     }
 
     /** Returns null for an interrupted savepoint or a damaged manifest. */
-    private static @Nullable SavepointManifest tryReadManifest(SavepointStorage storage) throws IOException {
+    static @Nullable SavepointManifest tryReadManifest(SavepointStorage storage) throws IOException {
         byte[] bytes = storage.readManifestBytes();
         try {
             return bytes == null ? null : ManifestEnvelope.parseManifest(bytes, storage);
@@ -132,7 +142,7 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
     private List<String> listNames() throws IOException {
         List<String> names = new ArrayList<>();
         for (String name : parent.listChildNames()) {
-            if (name.matches("\\d{8}T\\d{6}Z" + Pattern.quote(getSuffix()))
+            if (name.matches(TIME_PATTERN + Pattern.quote(getSuffix()))
                     && parent.resolveChild(name).hasFiles()) {
                 names.add(name);
             }

@@ -38,8 +38,8 @@ public final class SavepointWriter {
     /** The only job instance that may be saved. It is null until the first pin, unless the savepoint belongs to a series. */
     private @Nullable String jobInstanceId;
 
-    /** Those of the base, or of the previous savepoint of a series. */
-    private List<SavedSkip> earlierSkips;
+    /** Those that may have the fingerprints of skips: the base, or the savepoints in the parent of a series. */
+    private List<SavepointStorage> earlierSavepoints;
 
     private @Nullable PinnedCheckpoint lastPin;
 
@@ -60,9 +60,7 @@ public final class SavepointWriter {
             storage.requireDirectory("--work-directory");
         }
         base = baseStorage == null ? null : SavepointBase.selectBase(storage, baseStorage);
-        earlierSkips = baseStorage == null
-                ? List.of()
-                : SavepointManifest.readManifest(baseStorage).listSkips();
+        earlierSavepoints = baseStorage == null ? List.of() : List.of(baseStorage);
         storage.prepareCreation();
     }
 
@@ -70,7 +68,7 @@ public final class SavepointWriter {
     public static SavepointWriter createForRound(ClusterClient client, SavepointSeries.Round round) throws IOException {
         var writer = new SavepointWriter(client, round.storage(), round.base(), null);
         writer.jobInstanceId = round.jobInstanceId();
-        writer.earlierSkips = round.earlierSkips();
+        writer.earlierSavepoints = round.earlierSavepoints();
         return writer;
     }
 
@@ -111,7 +109,7 @@ public final class SavepointWriter {
                         portableGraph, pin.positions(), pin.catalog(), pin.formerPartitionCounts());
         List<SavedSkip> skips = portableGraph == null
                 ? SavedSkip.listSkips(pin)
-                : PortableSkips.addFingerprints(portableGraph, SavedSkip.listSkips(pin), earlierSkips);
+                : PortableSkips.addEarlierFingerprints(PortableSkips.addFingerprints(portableGraph, SavedSkip.listSkips(pin)), earlierSavepoints);
         var plan = new TransferPlan(
                 false,
                 pin.jobId(),

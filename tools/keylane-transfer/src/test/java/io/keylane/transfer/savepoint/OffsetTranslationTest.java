@@ -26,6 +26,10 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
+import org.junit.jupiter.api.io.TempDir;
+import java.time.Instant;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +47,7 @@ class OffsetTranslationTest {
     private StateCatalog catalog = StateCatalog.EMPTY;
     private Map<String, List<Integer>> formerCounts = Map.of();
     private List<SavedSkip> skips = List.of();
-    private List<SavedSkip> earlierSkips = List.of();
+    private List<SavepointStorage> earlierSavepoints = List.of();
 
     @Test
     void continuesPatternSourcesOnPrefixedTopics() throws IOException {
@@ -257,18 +261,26 @@ class OffsetTranslationTest {
         assertThat(translateSkips(manifest, Map.of("in", createMirror("a", 1)))).isEmpty();
     }
 
-    @Test
-    void translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint() throws IOException {
+    /** The savepoint in between has no fingerprint, and a restore starts the series of another instance. */
+    @ParameterizedTest
+    @ValueSource(strings = {"instance", "restored"})
+    void translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint(String instanceId, @TempDir Path directory) throws IOException {
         skips = List.of(createSkip("in", "a", 2));
         var original = new Topic("a", 1);
         SourcePosition position = createPosition("in", 0, "a", 5);
+        var parent = new SavepointDirectory(directory, SavepointAccess.LOCAL);
         SavepointManifest first = createManifest(Map.of("in", original), position);
         original.expiredOffset = 3;
-        earlierSkips = first.listSkips();
-        SavepointManifest second = createManifest(Map.of("in", original), position);
+        for (SavepointManifest manifest : List.of(first, createManifest(Map.of("in", original), position))) {
+            var storage = (SavepointDirectory) new SavepointSeries(parent, "instance").planRound(Instant.EPOCH).storage();
+            Files.createDirectories(storage.getPath());
+            manifest.writeManifest(storage);
+        }
+        earlierSavepoints = new SavepointSeries(parent, instanceId).planRound(Instant.EPOCH).earlierSavepoints();
+        SavepointManifest last = createManifest(Map.of("in", original), position);
 
         Map<String, Source<?>> mirror = Map.of("in", createMirror("a", 1));
-        assertThat(translateSkips(second, mirror)).hasSize(1).isEqualTo(translateSkips(first, mirror));
+        assertThat(translateSkips(last, mirror)).hasSize(1).isEqualTo(translateSkips(first, mirror));
     }
 
     @KnownIssue("An assumption: nothing identifies a record that has expired before the first portable savepoint.")
@@ -352,7 +364,7 @@ class OffsetTranslationTest {
                 formerCounts,
                 null,
                 PortableOffsets.computeFingerprints(createGraph(sources), List.of(positions), catalog, formerCounts),
-                PortableSkips.addFingerprints(createGraph(sources), skips, earlierSkips));
+                PortableSkips.addEarlierFingerprints(PortableSkips.addFingerprints(createGraph(sources), skips), earlierSavepoints));
     }
 
     private static JobGraph createGraph(Map<String, Source<?>> sources) {
