@@ -299,7 +299,8 @@ public final class ClusterState {
             if (replaced != null) {
                 savepoints = savepoints.addLink(new InstanceLink(jobName, replaced.instanceId(), null));
             }
-            savepoints = savepoints.addLink(new InstanceLink(jobName, imported.instanceId(), finish.origin(), replaced == null ? "" : replaced.instanceId()));
+            savepoints = savepoints.addLink(new InstanceLink(
+                    jobName, imported.instanceId(), finish.origin(), replaced == null ? "" : replaced.instanceId()));
         }
         return true;
     }

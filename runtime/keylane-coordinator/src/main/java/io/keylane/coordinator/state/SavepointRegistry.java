@@ -90,8 +90,10 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
             ownLinks = namedLinks.stream()
                     .filter(link -> link.streamInstanceIds().anyMatch(instanceIds::contains))
                     .toList();
-        } while (instanceIds.addAll(
-                ownLinks.stream().flatMap(link -> Stream.concat(link.streamInstanceIds(), Stream.of(link.replacedInstanceId()))).filter(instanceId -> !instanceId.isEmpty()).toList()));
+        } while (instanceIds.addAll(ownLinks.stream()
+                .flatMap(link -> Stream.concat(link.streamInstanceIds(), Stream.of(link.replacedInstanceId())))
+                .filter(instanceId -> !instanceId.isEmpty())
+                .toList()));
         return ownLinks;
     }
 

@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class PortableSkips {
     private PortableSkips() {}
 
-    static List<SavedSkip> addFingerprints(JobGraph graph, List<SavedSkip> skips)
-            throws IOException {
+    static List<SavedSkip> addFingerprints(JobGraph graph, List<SavedSkip> skips) throws IOException {
         return mapSkips(skips, skip -> {
             Source<?> source = SavedSource.findSource(graph, skip.source());
             String value = source == null ? null : findFingerprint(source, skip, skip.offset() + 1);
@@ -36,13 +35,15 @@ final class PortableSkips {
     }
 
     /** Gives each skip without a fingerprint that of the first of {@code savepoints} which has one, since its record may have expired. */
-    static List<SavedSkip> addEarlierFingerprints(List<SavedSkip> skips, List<SavepointStorage> savepoints) throws IOException {
+    static List<SavedSkip> addEarlierFingerprints(List<SavedSkip> skips, List<SavepointStorage> savepoints)
+            throws IOException {
         List<SavedSkip> newSkips = new ArrayList<>(skips);
         for (SavepointStorage savepoint : savepoints) {
             if (newSkips.stream().allMatch(skip -> skip.fingerprint() != null)) {
                 break;
             }
-            readSkips(savepoint).forEach(earlier -> Collections.replaceAll(newSkips, earlier.withFingerprint(null), earlier));
+            readSkips(savepoint)
+                    .forEach(earlier -> Collections.replaceAll(newSkips, earlier.withFingerprint(null), earlier));
         }
         return newSkips;
     }

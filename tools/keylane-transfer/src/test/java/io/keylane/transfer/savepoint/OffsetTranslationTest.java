@@ -26,16 +26,16 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import java.time.Instant;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -264,7 +264,8 @@ class OffsetTranslationTest {
     /** The savepoint in between has no fingerprint, and a restore starts the series of another instance. */
     @ParameterizedTest
     @ValueSource(strings = {"instance", "restored"})
-    void translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint(String instanceId, @TempDir Path directory) throws IOException {
+    void translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint(String instanceId, @TempDir Path directory)
+            throws IOException {
         skips = List.of(createSkip("in", "a", 2));
         var original = new Topic("a", 1);
         SourcePosition position = createPosition("in", 0, "a", 5);
@@ -272,11 +273,14 @@ class OffsetTranslationTest {
         SavepointManifest first = createManifest(Map.of("in", original), position);
         original.expiredOffset = 3;
         for (SavepointManifest manifest : List.of(first, createManifest(Map.of("in", original), position))) {
-            var storage = (SavepointDirectory) new SavepointSeries(parent, "instance").planRound(Instant.EPOCH).storage();
+            var storage = (SavepointDirectory) new SavepointSeries(parent, "instance")
+                    .planRound(Instant.EPOCH)
+                    .storage();
             Files.createDirectories(storage.getPath());
             manifest.writeManifest(storage);
         }
-        earlierSavepoints = new SavepointSeries(parent, instanceId).planRound(Instant.EPOCH).earlierSavepoints();
+        earlierSavepoints =
+                new SavepointSeries(parent, instanceId).planRound(Instant.EPOCH).earlierSavepoints();
         SavepointManifest last = createManifest(Map.of("in", original), position);
 
         Map<String, Source<?>> mirror = Map.of("in", createMirror("a", 1));
@@ -364,7 +368,8 @@ class OffsetTranslationTest {
                 formerCounts,
                 null,
                 PortableOffsets.computeFingerprints(createGraph(sources), List.of(positions), catalog, formerCounts),
-                PortableSkips.addEarlierFingerprints(PortableSkips.addFingerprints(createGraph(sources), skips), earlierSavepoints));
+                PortableSkips.addEarlierFingerprints(
+                        PortableSkips.addFingerprints(createGraph(sources), skips), earlierSavepoints));
     }
 
     private static JobGraph createGraph(Map<String, Source<?>> sources) {
