@@ -14,3 +14,6 @@ The three defects:
 3. `keylane chaos` [logged the time after the end of its input as a gap](known-41-savepoint-gap.md).
 
 **Test.** None for the stalls themselves: no deterministic case is known.
+
+**After 0.4.0.** None recurred in [an hour of soaks](../checks/long-checks-chaos.md): each gap of over 13 s had a lost quorum, an upgrade, or a crash of all nodes, brokers or workers in its episode.
+No wiped or corrupted storage node caused one by itself, although their copies took up to 52 s.

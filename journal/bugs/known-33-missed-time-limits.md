@@ -54,3 +54,17 @@ So four of the misses were a lack of cores. In `slow_key_backlog`, 5.1 s of call
 From the code, the cheap records of other partitions can raise the limit before the slow key's partition is first read; that was not traced. Slower growth would not help, since they number thousands.
 
 **Open.** The p99 of `moves_under_load` depends on real CPU time, so it has no deterministic test. The rollback has that of known-16.
+
+## After 0.4.0
+
+[The runs](../checks/long-checks-chaos.md) recorded the cores' utilization and the time of an fsync in each second.
+
+**The takeover.** A proxy that delays each request by 100 ms showed what one consists of: 16 requests in turn, with no back-off or timeout between them, or 1.8 s.
+Two set up the connection, two fence the former writer, four read the progress record, four look up the output partitions and confirm the topic, and four store the start marker.
+So `killed_worker` needs responses within about 50 ms. Each lookup is enclosed by two checks of the leader epoch, which keep a deposed broker's answer out, and each step needs the result of the previous one.
+Sending some together might save a third, which is an estimate. That was not built: it would not reach the limit in the runs that missed it by seconds, and it changes the code that prevents duplicates.
+
+**The brokers lack CPU time first.** The guess about autogrouping is now measured. With three runs in one session, the threads of one run's brokers ran for 0.3 to 0.5 s per second, and waited for a core for 19 to 27 s in total.
+Its workers, with a session each, ran as long and waited 0.6 to 4.4 s. The brokers were not given sessions of their own, because that would make the cases easier.
+
+**Test.** `ConnectionTest.failsToTakeOverStreamWithinOneSecondWhileResponsesTake100Millis`. The simulation has no Kafka requests, and cannot show it.

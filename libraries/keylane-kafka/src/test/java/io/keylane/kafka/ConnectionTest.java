@@ -8,6 +8,7 @@ import io.keylane.api.connector.StreamWriter;
 import io.keylane.kafka.client.BrokerCall;
 import io.keylane.kafka.client.ClusterView;
 import io.keylane.testsupport.KnownIssue;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -79,6 +80,30 @@ class ConnectionTest extends BrokerFixture {
 
             assertThat(requests).contains(ApiKeys.PRODUCE);
             assertThatThrownBy(() -> assertThat(requests).hasSize(1)).isInstanceOf(AssertionError.class);
+        }
+    }
+
+    /** The limit is that of the case {@code killed_worker}. A busy machine only adds to the duration. */
+    @KnownIssue("known-33: each request of a takeover depends on the response to the previous one.")
+    @Test
+    void failsToTakeOverStreamWithinOneSecondWhileResponsesTake100Millis() throws Exception {
+        broker.createTopic(topic + "-output", TestOutput.SEQUENCE_CONFIG);
+        KafkaSink<String> sink = TestOutput.openSink(cluster, topic + "-output");
+        try (StreamWriter former = sink.getDestination().openStream(topic, 0)) {
+            former.startAttempt(new byte[1]);
+            TestOutput.publishRecords(sink, former, List.of("first"), 1);
+            former.storeProgress(false);
+        }
+        proxy.setRequestDelay(apiKey -> 100);
+
+        long startNanos = System.nanoTime();
+        try (StreamWriter writer = sink.getDestination().openStream(topic, 0)) {
+            assertThat(writer.readProgress()).containsExactly(1);
+            writer.startAttempt(new byte[] {2});
+            Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+
+            assertThatThrownBy(() -> assertThat(duration).isLessThan(Duration.ofSeconds(1)))
+                    .isInstanceOf(AssertionError.class);
         }
     }
 
