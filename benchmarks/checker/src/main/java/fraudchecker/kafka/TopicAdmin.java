@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -105,18 +107,21 @@ public final class TopicAdmin implements AutoCloseable {
         return admin.listTopics().names().get().contains(topic);
     }
 
-    /** Retries for a few seconds, because the metadata of a new topic propagates asynchronously. */
     public List<TopicPartition> getPartitions(String topic) throws ExecutionException, InterruptedException {
+        var descriptions =
+                sendRequest(topic, () -> admin.describeTopics(List.of(topic)).allTopicNames());
+        int count = Objects.requireNonNull(descriptions.get(topic)).partitions().size();
+        return IntStream.range(0, count)
+                .mapToObj(partition -> new TopicPartition(topic, partition))
+                .toList();
+    }
+
+    /** Retries for a few seconds, because the metadata of a new topic propagates asynchronously. */
+    private <T> T sendRequest(String topic, Supplier<Future<T>> request)
+            throws ExecutionException, InterruptedException {
         for (int attempt = 0; attempt < METADATA_ATTEMPT_COUNT; attempt++) {
             try {
-                var descriptions =
-                        admin.describeTopics(List.of(topic)).allTopicNames().get();
-                int count = Objects.requireNonNull(descriptions.get(topic))
-                        .partitions()
-                        .size();
-                return IntStream.range(0, count)
-                        .mapToObj(partition -> new TopicPartition(topic, partition))
-                        .toList();
+                return request.get().get();
             } catch (ExecutionException exception) {
                 if (!(exception.getCause() instanceof UnknownTopicOrPartitionException)) {
                     throw exception;
@@ -133,9 +138,8 @@ public final class TopicAdmin implements AutoCloseable {
         List<TopicPartition> partitions = getPartitions(topic);
         Map<TopicPartition, OffsetSpec> request = new HashMap<>();
         partitions.forEach(partition -> request.put(partition, OffsetSpec.latest()));
-        var response = admin.listOffsets(request, new ListOffsetsOptions(isolationLevel))
-                .all()
-                .get();
+        var response = sendRequest(topic, () -> admin.listOffsets(request, new ListOffsetsOptions(isolationLevel))
+                .all());
         return partitions.stream()
                 .map(partition ->
                         Objects.requireNonNull(response.get(partition)).offset())
