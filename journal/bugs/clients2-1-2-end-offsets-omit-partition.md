@@ -10,7 +10,7 @@
 **Cause.** The coordinators let any version omit any ended partition.
 
 **Fix.** A partition may be omitted only if it is unread and the version is that of the last attempt.
-After an edit or import, that version is unknown; the partition must then have ended, and the worker must reopen no other.
+After an import ([formerly also an edit](bursts-1-skip-forgets-version.md)), that version is unknown; the partition must then have ended, and the worker must reopen no other.
 
 **Wrong guess.** The stricter rule would have refused a restarted worker whose pattern has a new topic, before it could register as the running version. The check now follows that refusal.
 

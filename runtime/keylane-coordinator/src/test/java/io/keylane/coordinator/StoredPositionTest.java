@@ -109,6 +109,21 @@ final class StoredPositionTest {
         assertThat(listPositions(restarted, SOURCE)).hasSize(5);
     }
 
+    @Test
+    void continuesBoundedSourceWithAddedPartitionAfterSkip() {
+        String fingerprint = startVersion(worker -> {}).graphFingerprint;
+        startVersion(addPartition().andThen(omitEnd(4)).andThen(worker -> {
+            worker.graphFingerprint = fingerprint;
+            worker.isAcknowledging = false;
+        }));
+
+        skipRecord(SOURCE, 1_000_000);
+        cluster.runForMillis(1000);
+
+        assertThat(cluster.getJob().lifecycle().failure()).isNull();
+        assertThat(cluster.getJob().attempt().workers()).hasSize(1);
+    }
+
     @ParameterizedTest(name = "raisesEnd={0}")
     @ValueSource(booleans = {true, false})
     void refusesFurtherInputOfFinishedOperatorThatDropsLateRecords(boolean raisesEnd) {

@@ -69,7 +69,7 @@ public final class PositionPlanner {
     }
 
     /**
-     * A version that has had an attempt named all partitions that existed then, so the others were added later. After an edit or an import,
+     * A version that has had an attempt named all partitions that existed then, so the others were added later. After an import or a restore,
      * the last version is unknown: the partition must then have ended unread, and the worker must raise the end of no ended one.
      */
     private static boolean mayOmitPartition(

@@ -262,9 +262,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     }
 
     private void startAttemptWithoutWorkers() {
-        if (!recoveryPoint.isAligned()) {
-            replayContext = replayContext.withGraphFingerprint(job.getLastGraphFingerprint());
-        }
+        replayContext = replayContext.withGraphFingerprint(job.getLastGraphFingerprint());
         recoveryPoint = attempt.workers().isEmpty() ? recoveryPoint : recoveryPoint.withRemovalsOf(attempt);
         attempt = attempt.withoutWorkers(
                 attempt.number() + 1, job.listUncheckpointedSources(), BroadcastSources.planEdit(job));
