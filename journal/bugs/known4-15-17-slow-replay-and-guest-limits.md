@@ -31,6 +31,6 @@ New input can fail the attempt. Such a failure does not count against the replay
 `SlowKeyScenarioTest.failsToReadInputDuringElasticReplayOfSlowKey` shows it. With `checkpoint.mode=auto`, it needs a key that turns slow while a worker is caught up.
 
 **Tests.** `SlowKeyScenarioTest.readsOtherSourceDuringElasticReplayOfSlowKey`, `pausesOtherSourceForStopDuringElasticReplay` and `finishesElasticReplayAfterNewRecordOfOtherSourceFails`.
-`ReplayFlowScenarioTest` checks each key's order and count through crashes and changes of the leader. The random simulation has one source, and no real cluster has run two.
+`ReplayFlowScenarioTest` checks each key's order and count through crashes and changes of the leader. The random simulation has one source. `tests/repro/elastic/replay_beside_other_source.py` runs two on real processes.
 
 **Cost.** A replay reads each log once per source. A `REPLAYED` commit can have higher offsets than the previous one. Directives have a new field.
