@@ -55,3 +55,8 @@ and its readers get no notices. If the target of a joint move of shard 0 and a r
 **What remains** (state-2 in the README). The nodes that sync the cluster's record are no fixed set, so a leader can miss both, and its next change hides theirs (`failsToKeepChangeOfClusterRecordThatOnlyTwoLateNodesHave`).
 A majority of all nodes would close that, but an empty log does not know the nodes, and the loss of a majority would block the restore on new ones. That was not built.
 Beyond the assumptions, by reading: a commit is lost if one of its two holders loses its disk and the other starts over 30 s late.
+
+**A failed attempt** at state-2, reverted. Each leader requested each node's backup once before it replaced it, and merged the savepoints that its log lacked. The expected failure then kept both savepoints.
+But a backup that has only missed a deletion looks the same: with one node cut off during a deletion and a change of the leader, the deleted savepoint was registered again. That needs no lost log, and an erasure would then name a savepoint that is gone.
+To tell the two apart, the record must name the leader that wrote each revision. Even then, an erasure before the late nodes return would miss the savepoint, so only intersecting quorums close the bug.
+The job's own quorum does not suffice, by reading: the record has one revision, which a change for another job or a node also raises, and a deleted job keeps its savepoints but has no quorum.

@@ -10,6 +10,12 @@ The exchange's first grants and the detector use the same number. Staging also [
 
 **What remains.** With many workers, one record from each can still exceed a small heap (`FlowControllerTest.failsToFitFirstLargeRecordsOfManyWorkersInSmallHeap`, which checks the limit and runs no job).
 
+**Two failed attempts** at that, both reverted:
+
+- A first limit below one record per worker changed nothing, because a sender whose grant is not exceeded has credit for one record. The expected failure still held.
+- Each attempt started the `AdmissionTokenRing`, so that one source admits at a time. In the simulation, the first 500 small records of each partition then took 7.7 s with 4 workers and 13.5 s with 8, instead of 70 ms (one seed each).
+  That is record-2 at each restart of each job with more workers than first records, whether it has large records or not.
+
 **Test.** `TaskMemoryTest.admitsFewRecordsOfUnknownCostOnSmallHeap`.
 
 **Cost.** On a small heap, an attempt needs up to three more round trips to reach its rate, and those of a chained job take a checkpoint each. Not measured.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.Limits;
 import io.keylane.testsupport.KnownIssue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FlowControllerTest {
@@ -32,8 +33,16 @@ class FlowControllerTest {
         long heapBytes = 384 << 20;
         var budget = new EffectBudget(heapBytes / 6, 2, heapBytes);
 
-        long recordCount = FlowController.computeInitialBytes(32, budget.getMaxInitialRecordCount())
-                / PendingBytes.RECORD_OVERHEAD_BYTES;
+        int workerCount = 32;
+        long grantBytes =
+                FlowController.computeInitialBytes(workerCount, budget.getMaxInitialRecordCount()) / workerCount;
+
+        // Each sender with credit emits at least one record, and all of them may have the same receiver.
+        long recordCount = Stream.generate(() ->
+                        new OutputCredits(1, 2 * workerCount, grantBytes, 1 << 20, task -> 0, (index, byteCount) -> {}))
+                .limit(workerCount)
+                .filter(OutputCredits::adjustCredits)
+                .count();
 
         assertThatThrownBy(
                         () -> assertThat(recordCount * Limits.MAX_VALUE_BYTES).isLessThan(heapBytes))
