@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
@@ -9,6 +10,7 @@ import io.keylane.coordinator.admin.Finding.Cause;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.simulation.cluster.Host;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -249,6 +251,32 @@ class LostNodeStatusScenarioTest extends Scenario {
                             assertThat(loss.epochMillis()).isCloseTo(secondLossMillis, within(1000L));
                             assertThat(loss.outputGapMillis()).isBetween(15_000L, 20_000L);
                         });
+    }
+
+    @KnownIssue("erasures-3: a leadership that ends before its first sample hides the losses before it.")
+    @Test
+    void failsToListLossesBeforeShortLeadership() {
+        Host leader = cluster.findLeader().orElseThrow();
+        Host follower = cluster.getCoordinators().stream()
+                .filter(host -> host != leader)
+                .findFirst()
+                .orElseThrow();
+        leader.kill();
+        follower.kill();
+        runWithInput(Duration.ofSeconds(15));
+
+        leader.start();
+        follower.start();
+        runWithInputUntil(() -> cluster.findLeader().isPresent());
+        runWithInput(Duration.ofMillis(200));
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(10));
+
+        List<Incident> incidents = getStatus().incidents();
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(incidents)
+                .filteredOn(incident -> incident.cause() == Incident.Cause.COORDINATOR_LOST)
+                .extracting(Incident::node)
+                .containsExactlyInAnyOrder(leader.getName(), follower.getName()));
     }
 
     @Test
