@@ -137,11 +137,16 @@ class GatewayHttpTest {
     void startGateway() throws IOException {
         for (String nodeName : STORAGE_NODE_NAMES) {
             SimulatedNode storage = simulation.startNode(nodeName);
-            storage.getTransport().setHandler((sender, message) -> storage.getTransport()
-                    .sendMessage(
-                            sender,
-                            new LookupResponse(((LookupRequest) message)
-                                    .queries().stream().map(this::answerQuery).toList())));
+            storage.getTransport().setHandler((sender, message) -> {
+                if (message instanceof LookupRequest request) {
+                    storage.getTransport()
+                            .sendMessage(
+                                    sender,
+                                    new LookupResponse(request.queries().stream()
+                                            .map(this::answerQuery)
+                                            .toList()));
+                }
+            });
         }
         client = LookupClient.startClient(
                 simulation.startNode("gateway"), List.of(), "fraud", Duration.ofSeconds(1), Duration.ofSeconds(1));

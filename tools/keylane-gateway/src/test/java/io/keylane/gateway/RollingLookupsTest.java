@@ -113,11 +113,16 @@ class RollingLookupsTest {
     private RollingValues lookUpValues(RollingState<Long> gatewayState) {
         for (String nodeName : STORAGE_NODE_NAMES) {
             SimulatedNode storage = simulation.startNode(nodeName);
-            storage.getTransport().setHandler((sender, message) -> storage.getTransport()
-                    .sendMessage(
-                            sender,
-                            new LookupResponse(((LookupRequest) message)
-                                    .queries().stream().map(this::answerQuery).toList())));
+            storage.getTransport().setHandler((sender, message) -> {
+                if (message instanceof LookupRequest request) {
+                    storage.getTransport()
+                            .sendMessage(
+                                    sender,
+                                    new LookupResponse(request.queries().stream()
+                                            .map(this::answerQuery)
+                                            .toList()));
+                }
+            });
         }
         completeCheckpoint();
         var lookup = new Lookup(
