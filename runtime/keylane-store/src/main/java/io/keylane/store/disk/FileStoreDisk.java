@@ -264,14 +264,17 @@ public final class FileStoreDisk implements StoreDisk {
     @Override
     public void replaceManifest(byte[] manifest) {
         try {
+            // Both writes precede the renames: a store whose copies differ cannot open on a full disk.
             for (String name : MANIFEST_NAMES) {
-                Path temporaryPath = directory.resolve(name + ".tmp");
                 try (FileChannel channel =
-                        FileChannel.open(temporaryPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                        FileChannel.open(getTemporaryPath(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                     writeFully(channel, 0, manifest, 0, manifest.length);
                     channel.truncate(manifest.length);
                     channel.force(true);
                 }
+            }
+            for (String name : MANIFEST_NAMES) {
+                Path temporaryPath = getTemporaryPath(name);
                 Files.move(temporaryPath, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
                 tryReserveSpace(temporaryPath, manifest.length + manifest.length / 8 + MIN_MANIFEST_GROWTH_BYTES);
             }
@@ -279,6 +282,10 @@ public final class FileStoreDisk implements StoreDisk {
         } catch (IOException e) {
             throw createFailure("replace the manifest of", e);
         }
+    }
+
+    private Path getTemporaryPath(String manifestName) {
+        return directory.resolve(manifestName + ".tmp");
     }
 
     /** The next manifest overwrites this file, so the store can still commit after others have filled the disk. */

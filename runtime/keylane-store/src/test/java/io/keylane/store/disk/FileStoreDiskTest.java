@@ -63,6 +63,21 @@ class FileStoreDiskTest {
         }
     }
 
+    @Test
+    void keepsBothManifestsIfOneCannotBeWritten(@TempDir Path directory) throws IOException {
+        byte[] manifest = {1};
+        try (FileStoreDisk disk = new FileStoreDisk(directory)) {
+            disk.replaceManifest(manifest);
+            // As on a full disk, the write of the second copy fails.
+            Files.delete(directory.resolve("manifest.copy.tmp"));
+            Files.createDirectory(directory.resolve("manifest.copy.tmp"));
+
+            assertThatExceptionOfType(StoreException.class).isThrownBy(() -> disk.replaceManifest(new byte[] {2}));
+
+            assertThat(disk.readManifests()).containsExactly(manifest, manifest);
+        }
+    }
+
     private static void writeValue(StateStore store, long shard, String value) {
         store.applySegment(
                 shard, createPosition(1), new Segment().put("key", value).encode());
