@@ -86,11 +86,11 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static void writeIdentity(Path file, Map<String, String> identity) throws IOException {
+    private static String formatIdentity(Map<String, String> identity) {
         StringBuilder body = new StringBuilder();
         identity.forEach(
                 (name, value) -> body.append(name).append('=').append(value).append('\n'));
-        PrivateFiles.writeFile(file, appendChecksum(body.toString()));
+        return appendChecksum(body.toString());
     }
 
     /** One intact copy of the identity restores the other. Adds the directory's origin to {@code expectedIdentity}. */
@@ -126,9 +126,13 @@ final class DataDirectory implements AutoCloseable {
                 && unusableCopies.stream().anyMatch(Files::exists)) {
             moveContentAside(directory);
         }
-        for (Path file :
-                Stream.concat(unusableCopies.stream(), formerCopies.stream()).toList()) {
-            writeIdentity(file, expectedIdentity);
+        String identityText = formatIdentity(expectedIdentity);
+        for (Path file : unusableCopies) {
+            PrivateFiles.writeFile(file, identityText);
+        }
+        // An earlier release may have filled the disk. The text is never shorter than the former, and the other copy repairs a torn one.
+        for (Path file : formerCopies) {
+            Files.writeString(file, identityText, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         }
     }
 
