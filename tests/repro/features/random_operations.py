@@ -253,52 +253,22 @@ def check_lookups(workspace, model, errors):
                 errors.append(f"the lookup of key={key_model.key} has {features} for size={size} and end_time={end_time}")
 
 
-def check_model(workspace):
-    generator = random.Random(int(get_option("seed", 1)))
-    model = Model({"lateness": 150, "ttl": 800, "windows": [51, 701, 3001], **({"without-panes": "true"} if "--without-panes" in sys.argv else {})})
-    workspace.create_topic(partition_count=PARTITION_COUNT)
-    workspace.start_cluster(model.options, worker_count=2)
-    advance_clock(workspace, model, START_TIME)
-    errors, operation_counts = [], collections.Counter()
-    deadline = time.monotonic() + int(get_option("seconds", 150))
-    while time.monotonic() < deadline:
-        wait_for_watermark(workspace, model.watermark)
-        operation = (
-            "none"
-            if IS_CONTROL
-            else generator.choices(
-                ["none", "upgrade", "rescale", "import", "restore", "lookup", "kill", "pause"], [40, 4, 1, 2, int(get_option("restore-weight", 1)), 4, 4, 1]
-            )[0]
-        )
-        if operation in ("import", "lookup") and model.has_pending_ttl_change():
-            operation = "none"
-        operation_counts[operation] += 1
-        if operation == "lookup":
-            check_lookups(workspace, model, errors)
-        elif operation in ("upgrade", "rescale", "import", "restore"):
-            run_operation(workspace, model, generator, operation)
-        events = []
-        for key in generator.choices(list(model.keys), KEY_WEIGHTS, k=generator.choice([3, 30, 150])):
-            offset = generator.choices(
-                [generator.randint(1, 600), generator.randint(-2, 3), generator.randint(-300, 0), generator.randint(-5500, 2000)], [12, 2, 2, 1]
-            )[0]
-            events.append(create_event(key, model.watermark + offset, generator.randrange(1000), f"item-{int(generator.paretovariate(0.6)) % 200}"))
-            model.keys[key].add_event(events[-1])
-        workspace.send_events(events, partition=get_partition)
-        advance_clock(
-            workspace, model, model.watermark + generator.choices([1, generator.randint(1, 100), generator.randint(100, 900), 6000], [2, 5, 10, 0.3])[0]
-        )
-        if operation in ("kill", "pause"):
-            time.sleep(generator.random() * 0.1)
-            role = generator.choice(["worker", "worker", "storage", "coordinator"])
-            node = generator.choice([node for node in workspace.list_nodes() if node["role"].lower() == role])
-            log_event(f"operation={operation} of node={node['name']}")
-            workspace.signal_node(node, signal.SIGKILL if operation == "kill" else signal.SIGSTOP)
-            time.sleep(0.5 if operation == "kill" else 3)
-            if operation == "kill":
-                run_keylane("cluster", "start-node", "--dir", workspace.cluster_directory, node["name"])
-            else:
-                workspace.signal_node(node, signal.SIGCONT)
+def send_batch(workspace, model, generator):
+    events = []
+    for key in generator.choices(list(model.keys), KEY_WEIGHTS, k=generator.choice([3, 30, 150])):
+        offset = generator.choices(
+            [generator.randint(1, 600), generator.randint(-2, 3), generator.randint(-300, 0), generator.randint(-5500, 2000)], [12, 2, 2, 1]
+        )[0]
+        events.append(create_event(key, model.watermark + offset, generator.randrange(1000), f"item-{int(generator.paretovariate(0.6)) % 200}"))
+        model.keys[key].add_event(events[-1])
+    workspace.send_events(events, partition=get_partition)
+    advance_clock(
+        workspace, model, model.watermark + generator.choices([1, generator.randint(1, 100), generator.randint(100, 900), 6000], [2, 5, 10, 0.3])[0]
+    )
+
+
+def check_output(workspace, model, errors):
+    """Closes all windows, stops the cluster, and returns the row count of each output."""
     wait_for_watermark(workspace, model.watermark)
     advance_clock(workspace, model, model.watermark + 10_000)
     wait_for_watermark(workspace, model.watermark)
@@ -325,7 +295,48 @@ def check_model(workspace):
             errors.append(f"features: actual={row}, expected is_complete={is_complete}")
     for error in errors[:12]:
         log_event(error[:600])
+    return row_counts
+
+
+def check_model(workspace):
+    generator = random.Random(int(get_option("seed", 1)))
+    model = Model({"lateness": 150, "ttl": 800, "windows": [51, 701, 3001], **({"without-panes": "true"} if "--without-panes" in sys.argv else {})})
+    workspace.create_topic(partition_count=PARTITION_COUNT)
+    workspace.start_cluster(model.options, worker_count=2)
+    advance_clock(workspace, model, START_TIME)
+    errors, operation_counts = [], collections.Counter()
+    deadline = time.monotonic() + int(get_option("seconds", 150))
+    while time.monotonic() < deadline:
+        wait_for_watermark(workspace, model.watermark)
+        operation = (
+            "none"
+            if IS_CONTROL
+            else generator.choices(
+                ["none", "upgrade", "rescale", "import", "restore", "lookup", "kill", "pause"], [40, 4, 1, 2, int(get_option("restore-weight", 1)), 4, 4, 1]
+            )[0]
+        )
+        if operation in ("import", "lookup") and model.has_pending_ttl_change():
+            operation = "none"
+        operation_counts[operation] += 1
+        if operation == "lookup":
+            check_lookups(workspace, model, errors)
+        elif operation in ("upgrade", "rescale", "import", "restore"):
+            run_operation(workspace, model, generator, operation)
+        send_batch(workspace, model, generator)
+        if operation in ("kill", "pause"):
+            time.sleep(generator.random() * 0.1)
+            role = generator.choice(["worker", "worker", "storage", "coordinator"])
+            node = generator.choice([node for node in workspace.list_nodes() if node["role"].lower() == role])
+            log_event(f"operation={operation} of node={node['name']}")
+            workspace.signal_node(node, signal.SIGKILL if operation == "kill" else signal.SIGSTOP)
+            time.sleep(0.5 if operation == "kill" else 3)
+            if operation == "kill":
+                run_keylane("cluster", "start-node", "--dir", workspace.cluster_directory, node["name"])
+            else:
+                workspace.signal_node(node, signal.SIGCONT)
+    row_counts = check_output(workspace, model, errors)
     return bool(errors), f"{len(errors)} differences in rows={row_counts}, after operations={dict(operation_counts)}"
 
 
-run_check("ModelJob", check_model)
+if __name__ == "__main__":
+    run_check("ModelJob", check_model)

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** The states that the built-in operators declared in release 0.4.0, whose fingerprints cover them. */
-final class ReleasedSchemas {
+public final class ReleasedSchemas {
     private static final String EXTENT_FORMAT = "record(recordCount:long,minTimeMillis:long,maxTimeMillis:long)";
     private static final Map<String, String> VALUE_FORMATS_BY_STATE = Map.of(
             "ordering-sequence", "record(nextNumber:long,maxTimeMillis:long)",
@@ -16,7 +16,12 @@ final class ReleasedSchemas {
 
     private ReleasedSchemas() {}
 
-    static List<StateSchema> convertSchemas(List<StateSchema> schemas) {
+    /** Returns whether {@code stored} is a built-in state to which a later release has added a field. */
+    public static boolean hasReleasedFormat(StateSchema stored) {
+        return stored.valueFormat().equals(VALUE_FORMATS_BY_STATE.get(stored.state()));
+    }
+
+    public static List<StateSchema> convertSchemas(List<StateSchema> schemas) {
         return schemas.stream()
                 .filter(schema -> !ADDED_STATE_NAMES.contains(schema.state()))
                 .map(schema -> new StateSchema(

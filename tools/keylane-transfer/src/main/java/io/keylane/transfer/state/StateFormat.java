@@ -8,6 +8,7 @@ import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
+import io.keylane.engine.worker.ReleasedSchemas;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.OperatorConnections;
@@ -160,10 +161,13 @@ public record StateFormat(
         }
     }
 
-    /** Refuses a version of the job that would show a default value for a field that the checkpoint does not have. */
+    /**
+     * Refuses a version of the job that would show a default value for a field that the checkpoint does not have. A field that a release
+     * has added to a built-in state is null until it is known.
+     */
     void requireNoOtherField(StateSchema stored) {
         String field = FormatEvolution.findMissingField(schema.valueFormat(), stored.valueFormat());
-        if (field != null) {
+        if (field != null && !ReleasedSchemas.hasReleasedFormat(stored)) {
             throw new StartupException(
                     "The job's classes have field='%s' of '%s', which the checkpoint lacks. Pass the version that last ran as --class-path"
                             .formatted(field, getName()));
