@@ -120,13 +120,16 @@ final class LogReplayer {
 
     /** Leaving before the stop would count as the loss of a worker. */
     private static void awaitHalt(ClusterClient client) {
-        Polling.waitUntil(PROGRESS_TIMEOUT, () -> {
-            StatusResponse status = client.getStatus();
-            return status.jobState() == JobState.STOPPED
-                    || status.jobState() == JobState.FINISHED
-                    || status.jobState() == JobState.FAILED
-                    || hasWorker(status);
-        });
+        Polling.waitUntil(PROGRESS_TIMEOUT, () -> hasReplayAttemptEnded(client.getStatus()));
+    }
+
+    /** An edit that was waiting, even one that this command has withdrawn, replaces the attempt by one without tasks. No stop follows then. */
+    static boolean hasReplayAttemptEnded(StatusResponse status) {
+        return status.jobState() == JobState.STOPPED
+                || status.jobState() == JobState.FINISHED
+                || status.jobState() == JobState.FAILED
+                || (status.jobState() == JobState.STARTING && status.workers().stream().allMatch(worker -> worker.taskCount() == 0))
+                || hasWorker(status);
     }
 
     /** Returns whether a worker process has resumed the job meanwhile. */
