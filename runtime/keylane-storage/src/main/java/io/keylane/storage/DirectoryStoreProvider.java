@@ -37,6 +37,7 @@ record DirectoryStoreProvider(Path directory, StoreMemory memory, long hashSeed,
 
     @Override
     public void quarantineStore() throws IOException {
+        FileStoreDisk.deleteReservedFiles(directory);
         if (!Quarantine.hasSpaceFor(directory)) {
             // Without a manifest, which holds the locations and checksum salts, nothing can read the data file.
             LOGGER.error(

@@ -267,14 +267,14 @@ public final class FileStoreDisk implements StoreDisk {
             // Both writes precede the renames: a store whose copies differ cannot open on a full disk.
             for (String name : MANIFEST_NAMES) {
                 try (FileChannel channel =
-                        FileChannel.open(getTemporaryPath(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                        FileChannel.open(getTemporaryPath(directory, name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                     writeFully(channel, 0, manifest, 0, manifest.length);
                     channel.truncate(manifest.length);
                     channel.force(true);
                 }
             }
             for (String name : MANIFEST_NAMES) {
-                Path temporaryPath = getTemporaryPath(name);
+                Path temporaryPath = getTemporaryPath(directory, name);
                 Files.move(temporaryPath, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
                 tryReserveSpace(temporaryPath, manifest.length + manifest.length / 8 + MIN_MANIFEST_GROWTH_BYTES);
             }
@@ -284,7 +284,14 @@ public final class FileStoreDisk implements StoreDisk {
         }
     }
 
-    private Path getTemporaryPath(String manifestName) {
+    /** Frees the space that the closed store in {@code directory} has reserved for its next manifest. */
+    public static void deleteReservedFiles(Path directory) throws IOException {
+        for (String name : MANIFEST_NAMES) {
+            Files.deleteIfExists(getTemporaryPath(directory, name));
+        }
+    }
+
+    private static Path getTemporaryPath(Path directory, String manifestName) {
         return directory.resolve(manifestName + ".tmp");
     }
 
