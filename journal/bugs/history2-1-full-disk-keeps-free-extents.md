@@ -32,6 +32,6 @@ A first version admitted merges only after a commit during the shortage. Heap du
 checks the reserved files. The [report](../checks/history2.md) has the runs on real processes.
 
 **Cost.** Each commit writes two more files of a manifest's size to the page cache; not measured. If another writer takes the reserved blocks between the rename and their allocation,
-or the file system copies on write, the store reopens once more, and then behaves as before. That was wrong until the fix of [disks-2](disks-2-reservation-starves-manifest-copy.md).
+or the file system copies on write, the store reopens once more, and then behaves as before. That was wrong until the fix of [disks2-2](disks2-2-reservation-starves-manifest-copy.md).
 
 **Limit.** An export whose snapshots fill the disks fails, because a reopened store has lost them.

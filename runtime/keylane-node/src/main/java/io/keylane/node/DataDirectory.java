@@ -130,7 +130,8 @@ final class DataDirectory implements AutoCloseable {
         for (Path file : unusableCopies) {
             PrivateFiles.writeFile(file, identityText);
         }
-        // An earlier release may have filled the disk. The text is never shorter than the former, and the other copy repairs a torn one.
+        // An earlier release may have filled the disk. The text is never shorter than the former, and the other copy
+        // repairs a torn one.
         for (Path file : formerCopies) {
             Files.writeString(file, identityText, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         }

@@ -12,9 +12,11 @@ class DataDirectoryTest {
     /** A full disk has no block for another file. */
     @Test
     void raisesFormatVersionWithinExistingFiles(@TempDir Path directory) throws IOException {
-        String formerIdentity = DataDirectory.appendChecksum("format-version=3\ncluster-id=cluster\nnode-name=node\nrole=storage\n");
+        String formerIdentity =
+                DataDirectory.appendChecksum("format-version=3\ncluster-id=cluster\nnode-name=node\nrole=storage\n");
         for (String name : DataDirectory.IDENTITY_COPIES) {
-            Files.createLink(directory.resolve(name + ".link"), Files.writeString(directory.resolve(name), formerIdentity));
+            Files.createLink(
+                    directory.resolve(name + ".link"), Files.writeString(directory.resolve(name), formerIdentity));
         }
 
         DataDirectory.open(directory, "cluster", "storage", "node").close();
@@ -23,7 +25,8 @@ class DataDirectoryTest {
             assertThat(directory.resolve(name + ".link"))
                     .hasSameBinaryContentAs(directory.resolve(name))
                     .content()
-                    .isEqualTo(DataDirectory.appendChecksum("format-version=4\ncluster-id=cluster\nnode-name=node\nrole=storage\n"));
+                    .isEqualTo(DataDirectory.appendChecksum(
+                            "format-version=4\ncluster-id=cluster\nnode-name=node\nrole=storage\n"));
         }
     }
 }

@@ -266,8 +266,8 @@ public final class FileStoreDisk implements StoreDisk {
         try {
             // Both writes precede the renames: a store whose copies differ cannot open on a full disk.
             for (String name : MANIFEST_NAMES) {
-                try (FileChannel channel =
-                        FileChannel.open(getTemporaryPath(directory, name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                try (FileChannel channel = FileChannel.open(
+                        getTemporaryPath(directory, name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                     writeFully(channel, 0, manifest, 0, manifest.length);
                     channel.truncate(manifest.length);
                     channel.force(true);

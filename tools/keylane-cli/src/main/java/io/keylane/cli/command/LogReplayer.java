@@ -128,7 +128,8 @@ final class LogReplayer {
         return status.jobState() == JobState.STOPPED
                 || status.jobState() == JobState.FINISHED
                 || status.jobState() == JobState.FAILED
-                || (status.jobState() == JobState.STARTING && status.workers().stream().allMatch(worker -> worker.taskCount() == 0))
+                || (status.jobState() == JobState.STARTING
+                        && status.workers().stream().allMatch(worker -> worker.taskCount() == 0))
                 || hasWorker(status);
     }
 

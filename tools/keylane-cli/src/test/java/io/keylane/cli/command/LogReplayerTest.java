@@ -11,9 +11,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LogReplayerTest {
     @ParameterizedTest(name = "jobState={0}, taskCount={1}")
     @CsvSource({"STARTING, 0, true", "STARTING, 1, false", "STOPPING, 1, false", "STOPPED, 1, true"})
-    void waitsForStopOnlyWhileCommandHasAttempt(String jobState, int taskCount, boolean expectedResult) throws IOException {
-        String json = "{\"jobState\":\"%s\",\"workers\":[{\"name\":\"tool-1\",\"isAlive\":true,\"taskCount\":%d}]}".formatted(jobState, taskCount);
+    void waitsForStopOnlyWhileCommandHasAttempt(String jobState, int taskCount, boolean expectedResult)
+            throws IOException {
+        String json = "{\"jobState\":\"%s\",\"workers\":[{\"name\":\"tool-1\",\"isAlive\":true,\"taskCount\":%d}]}"
+                .formatted(jobState, taskCount);
 
-        assertThat(LogReplayer.hasReplayAttemptEnded(new ObjectMapper().readValue(json, StatusResponse.class))).isEqualTo(expectedResult);
+        assertThat(LogReplayer.hasReplayAttemptEnded(new ObjectMapper().readValue(json, StatusResponse.class)))
+                .isEqualTo(expectedResult);
     }
 }

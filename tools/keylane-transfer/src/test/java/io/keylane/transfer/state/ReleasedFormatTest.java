@@ -20,13 +20,18 @@ class ReleasedFormatTest {
         JobGraph graph = new JobGraph();
         Duration second = Duration.ofSeconds(1);
         var keyed = TestExports.addSource(graph, "input").keyBy(time -> time, Serializers.LONG, Serializers.LONG);
-        keyed.joinWithin("join", keyed, JoinInterval.<Long, Long>create(time -> time, time -> time, second, second), Long::sum);
-        keyed.matchPattern("pattern", SequencePattern.<Long>builder(second).addSteps(2, time -> true).build(), time -> time);
+        keyed.joinWithin(
+                "join", keyed, JoinInterval.<Long, Long>create(time -> time, time -> time, second, second), Long::sum);
+        keyed.matchPattern(
+                "pattern",
+                SequencePattern.<Long>builder(second).addSteps(2, time -> true).build(),
+                time -> time);
         var released = new StateCatalog(ReleasedSchemas.convertSchemas(StateSchema.describeGraph(graph)));
         int stateId = released.getStateId(operator, state);
 
         StateFormat format = StateFormat.getCompleteFormat(graph, released, stateId);
 
-        assertThat(format.schema().valueFormat()).isNotEqualTo(released.schemas().get(stateId).valueFormat());
+        assertThat(format.schema().valueFormat())
+                .isNotEqualTo(released.schemas().get(stateId).valueFormat());
     }
 }

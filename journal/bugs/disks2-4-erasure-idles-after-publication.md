@@ -1,6 +1,6 @@
-# disks-4: an erasure after a crash was idle for 60 s
+# disks2-4: an erasure after a crash was idle for 60 s
 
-**Found by** a model that [tested this round's fixes](../checks/disks.md), with `tests/repro/operator/erasure_beside_unpublished_output.py`. c8b0785b caused it.
+**Found by** a model that [tested this round's fixes](../checks/disks2.md), with `tests/repro/operator/erasure_beside_unpublished_output.py`. c8b0785b caused it.
 
 **Symptom.** After a crash with unpublished output, `state erase` published that output, and continued only a minute later. Its result was right. Three crashes showed it, with `coordinator.failure-timeout=4s`.
 

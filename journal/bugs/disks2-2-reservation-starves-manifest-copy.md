@@ -1,4 +1,4 @@
-# disks-2: one manifest's reserved space left none for the other
+# disks2-2: one manifest's reserved space left none for the other
 
 **Found by** a model that read the fix of [history2-1](history2-1-full-disk-keeps-free-extents.md), which caused it, and shown with `tests/repro/core/upgrade_on_full_disk.py`.
 
@@ -14,3 +14,5 @@ By the code, a full disk has the same effect once another writer has taken the s
 **Test.** `FileStoreDiskTest.keepsBothManifestsIfOneCannotBeWritten` failed before.
 
 **Cost.** Without reserved files, a commit needs free space for two manifests instead of one.
+
+**Also.** A quarantined store kept its reserved files, which failed both cases of `DirectoryStoreProviderTest` in CI. The quarantine now deletes them, and the test is unchanged.

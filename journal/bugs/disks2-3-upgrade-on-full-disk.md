@@ -1,6 +1,6 @@
-# disks-3: a node did not start on a disk that 0.4.0 had filled
+# disks2-3: a node did not start on a disk that 0.4.0 had filled
 
-**Found by** a model that [tested this round's fixes](../checks/disks.md), with `tests/repro/core/upgrade_on_full_disk.py 0`.
+**Found by** a model that [tested this round's fixes](../checks/disks2.md), with `tests/repro/core/upgrade_on_full_disk.py 0`.
 
 **Symptom.** "Cannot use data directory: No space left on device". 0.4.0 starts on that disk, and only a running node can trim its log.
 

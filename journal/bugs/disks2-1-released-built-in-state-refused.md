@@ -1,6 +1,6 @@
-# disks-1: `state get` refused the ordering or join of a checkpoint of 0.4.0
+# disks2-1: `state get` refused the ordering or join of a checkpoint of 0.4.0
 
-**Found by** a model that [tested this round's fixes](../checks/disks.md), with `tests/repro/features/commands_after_release_crash.py --stop`.
+**Found by** a model that [tested this round's fixes](../checks/disks2.md), with `tests/repro/features/commands_after_release_crash.py --stop`.
 
 **Symptom.** After a job of 0.4.0 was stopped, `state get` of an ordering, pattern or join exited with 1 until a worker of this release had run: "The job's classes have field='deliveredTimeMillis' ... Pass the version that last ran".
 The classes were unchanged. The gateway has the same check.
