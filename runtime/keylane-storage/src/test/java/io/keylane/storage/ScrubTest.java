@@ -401,6 +401,27 @@ final class ScrubTest {
                 .containsExactly(6, 6, 6);
     }
 
+    @Test
+    void completesLongPassByComparingItsPostponedShardsInNextPass() {
+        var scrub = new StorageSettings.Scrub(SECONDS.toNanos(5), 20);
+        cluster = new StorageCluster(7, StorageCluster.SMALL_SETTINGS.withScrub(scrub));
+        job = new ModelJob(cluster, 1, 30);
+        job.runEpochs(200);
+        // Node a initiates 10 shards. Each outage postpones a comparison, and each pass outlasts the interval.
+        for (int comparedCount : List.of(3, 12, 22)) {
+            for (int round = 0; cluster.reports.get("a").scrub().comparedShardCount() < comparedCount; round++) {
+                assertThat(round).isLessThan(10_000);
+                cluster.runFor(100);
+            }
+            assertThat(cluster.reports.get("a").scrub().lastPassEndMillis() > 0)
+                    .as("a complete pass after %d comparisons", comparedCount)
+                    .isEqualTo(comparedCount == 22);
+            cluster.cutPower("c");
+            cluster.runFor(35_000);
+            cluster.startNode("c", cluster.disks.get("c"));
+        }
+    }
+
     private List<String> listPositionFiles() {
         return cluster.disks.get("a").listFiles().stream()
                 .filter(name -> name.startsWith("scrub-"))

@@ -71,8 +71,11 @@ public final class Scrubber {
 
     private final Set<Target> targetsWithoutMajority = new LinkedHashSet<>();
 
-    /** The targets whose last comparison could not start or finish. They come last, and do not delay the next pass. */
+    /** The targets whose comparison could not start or finish in this pass. They do not delay the next, and come last in it. */
     private final Set<Target> postponedTargets = new HashSet<>();
+
+    /** The postponed targets of the oldest unfinished pass, which ends when a later pass has compared them. */
+    private final Set<Target> overdueTargets = new HashSet<>();
 
     private int batchJobId;
 
@@ -180,6 +183,10 @@ public final class Scrubber {
         }
         targetsWithoutMajority.retainAll(passTargets);
         postponedTargets.retainAll(new HashSet<>(passTargets));
+        overdueTargets.retainAll(postponedTargets);
+        if (isPassRunning && overdueTargets.isEmpty()) {
+            overdueTargets.addAll(postponedTargets);
+        }
         targets.removeAll(postponedTargets);
         if (passTargets.isEmpty()) {
             lastPassEndMillis = context.getEnvironment().getEpochMillis();
@@ -194,6 +201,8 @@ public final class Scrubber {
             Collections.rotate(passTargets, (int) -startIndex);
             passTargets.sort(Comparator.comparing(postponedTargets::contains));
             targets.addAll(passTargets);
+            // Otherwise a pass that outlasts the interval would be replaced before it has retried them.
+            postponedTargets.clear();
             isPassRunning = true;
             batchShardLimit = 1;
             maxShardBytes = 0;
@@ -325,6 +334,9 @@ public final class Scrubber {
     private void finishTarget(Target target) {
         postponedTargets.remove(target);
         targets.remove(target);
+        if (overdueTargets.remove(target) && overdueTargets.isEmpty()) {
+            lastPassEndMillis = context.getEnvironment().getEpochMillis();
+        }
         if (targets.isEmpty() && isPassRunning) {
             isPassRunning = false;
             lastPassEndMillis = context.getEnvironment().getEpochMillis();
