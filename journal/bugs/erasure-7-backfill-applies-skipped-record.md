@@ -14,10 +14,11 @@ A mirror has other offsets, so a restore on one dropped the skips. A portable sa
 Each skipped record expires in the original at last, so a schedule then lost its fingerprint. A savepoint now keeps those of its base, and a round those of [any in its parent](erasures-2-schedule-loses-fingerprint-of-skip.md), also after a key's rotation
 (`translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint`, which does not cover the writer's part).
 
-**An assumption remains.** Nothing identifies the record if the savepoint is not portable, or the original lost it before the first portable one (`failsToTranslateSkipOfExpiredRecord`). The restore names such a skip, and continues.
-Offsets cannot be counted back, because the original's markers and aborted records have expired too. So only a hash from the time of the skip could help. It was not built: each job, with a mirror or not, would then keep
+**What remains.** Nothing identifies the record if the savepoint is not portable, or the original lost it before the first portable one (`failsToTranslateSkipOfExpiredRecord`). The restore names such a skip, and continues.
+Offsets cannot be counted back, because the original's markers and aborted records have expired too. A hash from the time of the skip would help. It was not built: each job, with a mirror or not, would then keep
 an unencrypted hash of a card's record in the coordinators' logs and in all savepoints and exports, where no erasure by key finds it. `--portable` is the operator's consent to such hashes.
 Refusing the restore would block a region's recovery for a record that the mirror has usually lost too.
+A second model accepted that argument only for savepoints that are not portable, so the other case stays a known issue. Two options are untried: store the record's timestamp and its index among equal ones, which needs no hash; or refuse only the backfill.
 A backfill's history is other input, and needs its own skip.
 
 **Tests.** `BackfillTest.omitsRecordThatLiveSourceHasSkipped`, `StoredPositionTest.keepsSkipInRestore`, `ExportOriginTest`, `OffsetTranslationTest.translatesPassedAndPendingSkips`.

@@ -287,7 +287,7 @@ class OffsetTranslationTest {
         assertThat(translateSkips(last, mirror)).hasSize(1).isEqualTo(translateSkips(first, mirror));
     }
 
-    @KnownIssue("An assumption: nothing identifies a record that has expired before the first portable savepoint.")
+    @KnownIssue("erasure-7: nothing identifies a record that has expired before the first portable savepoint.")
     @Test
     void failsToTranslateSkipOfExpiredRecord() throws IOException {
         skips = List.of(createSkip("in", "a", 2));
