@@ -4,7 +4,7 @@
 
   <groupId>io.keylane</groupId>
   <artifactId>keylane-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A stream processor with asynchronous access to remote, replicated per-key state.</description>
 

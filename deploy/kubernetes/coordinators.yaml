@@ -23,7 +23,7 @@ spec:
             matchLabels: {app: keylane, role: coordinator}
       containers:
         - name: coordinator
-          image: keylane:0.4.0
+          image: keylane:0.5.0
           args:
             - coordinator
             - --config=/etc/keylane/keylane.properties

@@ -22,7 +22,7 @@ spec:
       securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001}
       containers:
         - name: gateway
-          image: keylane:0.4.0
+          image: keylane:0.5.0
           args: [gateway, --config=/etc/keylane/keylane.properties, --port=7200]
           resources:
             requests: {cpu: "2", memory: 1Gi}

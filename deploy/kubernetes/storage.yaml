@@ -23,7 +23,7 @@ spec:
             matchLabels: {app: keylane, role: storage}
       containers:
         - name: storage
-          image: keylane:0.4.0
+          image: keylane:0.5.0
           args:
             - storage
             - --config=/etc/keylane/keylane.properties

@@ -21,7 +21,7 @@ spec:
             matchLabels: {app: keylane, role: worker}
       containers:
         - name: worker
-          image: keylane:0.4.0
+          image: keylane:0.5.0
           args:
             - worker
             - --config=/etc/keylane/keylane.properties
