@@ -14,7 +14,7 @@ A model ran these on 8 cores of a busy machine. Elastic runs have local recovery
 ## Cases
 
 The build was `077dc676` with the changes of `1109aa1f` and `89682aa2`, or `b817b52e` (\*). Each run had three workers. Two to five runs shared the cores, and only the cuts had a p99 near 250 ms before their faults.
-**No case was repeated alone, so the misses say nothing about the limits.** The runs at 2,000 payments/s also had `storage.cache=256MiB` and a young generation of at most 256 MiB.
+**So these misses say nothing about the limits.** The runs at 2,000 payments/s also had `storage.cache=256MiB` and a young generation of at most 256 MiB.
 
 | Cases | Mode, seed | Rate | P1 to P5 | Missed |
 |---|---|---|---|---|
@@ -30,6 +30,9 @@ The build was `077dc676` with the changes of `1109aa1f` and `89682aa2`, or `b817
 | `moves_beside_full_disk`, `moves_under_load`, `kills_during_shard_move`; six storage nodes | Aligned, 470211 | 2,000 | Kept | None, but the p99 was 3.1 s before the moves. |
 | The last two; four storage nodes\* | Elastic, 470212 | 2,000 | Kept | `moves_under_load`: p99 5.5 s, 2.2 before |
 | `flipped_bits`\* | Aligned, 470207 | 2,000 | No verdict: stopped during `divergent_replica` | No complete scrub pass: chaos-3 |
+
+**Repeated alone**, in aligned mode at `b817b52e` with seed 470301 and 4,000 payments/s, without a violation: `storage_cut` (2.5 s) and `slow_key_backlog` (2.1 s, no declined checkpoint) met their requirements.
+`killed_worker` **missed** its limit with 1,159 ms, as the first case and 23 s after the start of the load. No other case was repeated.
 
 **The failed run.** Its final export did not start, which counts against P2: the tester's `_JAVA_OPTIONS` set a young generation that did not fit that JVM's heap. Its output was right, and its state was not compared.
 
