@@ -9,6 +9,7 @@ import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.Finding.Cause;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
@@ -220,6 +221,18 @@ class LostNodeStatusScenarioTest extends Scenario {
         getWorker(0).start();
         runWithInput(Duration.ofMillis(500));
         assertThat(getStatus().diagnosis()).doesNotStartWith("Stuck");
+    }
+
+    @Test
+    void diagnosesJobAsStuckInFirstStatusWithoutLiveWorker() {
+        cluster.getWorkers().forEach(worker -> worker.setPaused(true));
+        for (int millis = 0;
+                millis < 10_000 && getStatus().workers().stream().anyMatch(WorkerStatus::isPossiblyAlive);
+                millis++) {
+            cluster.getSimulation().runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(getStatus().diagnosis()).startsWith("Stuck: no worker");
     }
 
     @Test

@@ -169,8 +169,7 @@ final class JobMonitors {
                         job,
                         shards,
                         observeWorkers(controller, job),
-                        !job.attempt().workers().isEmpty()
-                                && controller.workers.getAdmitted().isEmpty(),
+                        !job.attempt().workers().isEmpty() && controller.workers.countAvailable() == 0,
                         showsKeys);
     }
 

@@ -201,7 +201,7 @@ final class StatusReporter {
 
     private Condition findActiveCondition(JobController controller, JobRecord job, ShardHealth shards) {
         CheckpointTracker tracker = controller.getTracker(job);
-        int workerCount = controller.workers.getAdmitted().size();
+        int workerCount = controller.workers.countAvailable();
         AssignedWorker lostWorker = controller.workers.findLostWorker(job.attempt());
         String handoverCause = controller.scheduler.findHandoverCause(job);
         String delay = shards.withoutQuorumCount() > 0

@@ -131,6 +131,13 @@ public final class WorkerRegistry {
         return sessions.values().stream().filter(session -> session.isAdmitted).toList();
     }
 
+    /** Omits the dead processes whose admission only the next update withdraws. */
+    public int countAvailable() {
+        return (int) getAdmitted().stream()
+                .filter(session -> session.detector.isAlive())
+                .count();
+    }
+
     /** Returns the admitted processes that neither leave nor are excluded. */
     public List<WorkerSession> getEligible() {
         return sessions.values().stream()
@@ -177,7 +184,7 @@ public final class WorkerRegistry {
     public @Nullable AssignedWorker findLostWorker(Attempt attempt) {
         for (AssignedWorker worker : attempt.workers()) {
             WorkerSession session = findSession(worker.endpoint().name(), worker.incarnation());
-            if (session == null || !session.isAdmitted) {
+            if (session == null || !session.isAdmitted || !session.detector.isAlive()) {
                 return worker;
             }
         }
