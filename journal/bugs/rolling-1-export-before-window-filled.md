@@ -16,4 +16,7 @@ plus the difference between the key groups' watermarks. The minimum over any par
 
 **Tests.** `ExportedRollingStatesTest.marksInputThatShorterWindowOfEarlierReleaseHasExpired` was the expected failure. `marksExpiredInputOfEarlierReleaseByExportedTtl` got an older node, since its export was that of this bug.
 
+`ReleasedFeatureDataIT.importsExport` failed in CI: it expected complete values from the export of a job that was younger than its window. That export equals one whose shorter window had expired earlier input, so no sound import
+can call them complete. The test still compares every line, and now expects "incomplete" for exactly the windows that begin before the earliest entry. Restores and the data directory stay complete.
+
 **Cost.** After an import of 0.4.0, a job that is younger than its window, or has few keys and no nodes, is incomplete until the window has passed its earliest entry. An export with fewer lines is read twice.

@@ -31,7 +31,7 @@ public final class FeatureFixtureJob implements Job {
 
     private static final long HISTORY_COUNT = 200;
     private static final Duration SHORT_WINDOW = Duration.ofSeconds(1);
-    private static final Duration LONG_WINDOW = Duration.ofSeconds(14);
+    static final Duration LONG_WINDOW = Duration.ofSeconds(14);
 
     @Override
     public String getName() {
@@ -102,7 +102,7 @@ public final class FeatureFixtureJob implements Job {
     }
 
     /** Every third record is 205 ms out of order. */
-    private static long getEventTime(long number) {
+    static long getEventTime(long number) {
         return 1_700_000_000_000L + 10 * number - (number % 3 == 0 ? 205 : 0);
     }
 

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,10 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
 
     /** The sum of the offsets of the live source, its replay up to the upgrade, and the history, whose lines start at 1. */
     private static final long BACKFILLED_COUNT = FeatureFixtureJob.BACKFILL_END_OFFSET + 400 + 201;
+
+    /** By the first word of its output, the time of each rolling state's earliest node in the export. */
+    private static final Map<String, Long> EARLIEST_ENTRY_MILLIS =
+            Map.of("rolling", 1_700_000_000_980L, "ordered", 1_700_000_000_980L, "backfill", 1_700_000_004_985L);
 
     @BeforeEach
     void extractRelease() throws IOException {
@@ -35,7 +41,22 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
 
     @Test
     void importsExport() throws IOException {
-        loadIntoNewCluster(List.of("--import", fixtureDirectory.resolve("files/export.jsonl")));
+        loadIntoNewCluster(
+                List.of("--import", fixtureDirectory.resolve("files/export.jsonl")),
+                ReleasedFeatureDataIT::markIncompleteValue);
+    }
+
+    /** The export equals one in which a shorter window has expired the records before each rolling state's earliest entry. */
+    private static String markIncompleteValue(String line) {
+        String[] fields = line.split(" ", -1);
+        Long entryMillis = EARLIEST_ENTRY_MILLIS.get(fields[0]);
+        if (entryMillis == null) {
+            return line;
+        }
+        long firstMillis = FeatureFixtureJob.getEventTime(Long.parseLong(fields[1]))
+                - FeatureFixtureJob.LONG_WINDOW.toMillis()
+                + 1;
+        return firstMillis < entryMillis ? line.replace("true", "false") : line;
     }
 
     @Test
@@ -66,11 +87,16 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
     }
 
     private void loadIntoNewCluster(List<?> options) throws IOException {
+        loadIntoNewCluster(options, UnaryOperator.identity());
+    }
+
+    private void loadIntoNewCluster(List<?> options, UnaryOperator<String> mapExpectedLine) throws IOException {
         Path workingDirectory = Files.createDirectory(fixtureDirectory.resolve("new"));
         Files.copy(fixtureDirectory.resolve("files/history.jsonl"), workingDirectory.resolve("history.jsonl"));
         selectCluster("new");
         List<String> expectedOutput = new ArrayList<>(readExpectedOutput());
         expectedOutput.removeAll(readOutputBeforeSavepoint());
+        expectedOutput.replaceAll(mapExpectedLine);
 
         continueJob(options, expectedOutput);
     }
