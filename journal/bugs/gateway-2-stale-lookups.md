@@ -18,6 +18,17 @@ Refusing all keys while any segment is staged was rejected, since that is the no
 
 **Test.** `LookupScenarioTest.readsNoCheckpointFromBeforeOutageOfNotices`, `failsBesideDeposedLeader` and `failsIfTwoReplicasLackCommitOfStagedWrites` each returned the stale result before. `LookupTest.marksResultAsFinalUnlessStagedSegmentHasItsKey`.
 
+The first script for gateway-11 cut two of three storage nodes from the coordinators. Since `e5d7f831`, a commit is announced only after two replicas of shard 0 have synced its backup, so that script
+ends without a verdict: no gateway shows the checkpoint until one of the two nodes returns. `tests/repro/coordinator/stale_lookup_without_leader.py` replaces it, with the same timing and verdict.
+It cuts two of four nodes, and leaves two replicas of shard 0 connected. A first version cut another pair of nodes, and found no stale answer on 0.4.0.
+
+| Of 160 keys | Stale | Status 503 | Current |
+|---|---|---|---|
+| 0.4.0, two runs | 33 | 127 | 0 |
+| 0.4.0, `--control` | 0 | 160 | 0 |
+| With the fix | 0 | 78 | 82 |
+| With the fix, `--control` | 0 | 0 | 160 |
+
 **Cost.** Availability: if the coordinators fail during a checkpoint, its keys get 503 until a leader returns. So do all keys with an expiring entry, and thus all rolling state, because only the coordinators have that checkpoint's watermark.
 A gateway that reaches only the leader reads two replicas. Each coordinator sends each gateway 10 small messages per second.
 
