@@ -18,5 +18,6 @@ plus the difference between the key groups' watermarks. The minimum over any par
 
 `ReleasedFeatureDataIT.importsExport` failed in CI: it expected complete values from the export of a job that was younger than its window. That export equals one whose shorter window had expired earlier input, so no sound import
 can call them complete. The test still compares every line, and now expects "incomplete" for exactly the windows that begin before the earliest entry. Restores and the data directory stay complete.
+A second model confirmed that, but found that a backfill that stays incomplete for ever would pass. The test now also checks that state's missed times in a final export.
 
 **Cost.** After an import of 0.4.0, a job that is younger than its window, or has few keys and no nodes, is incomplete until the window has passed its earliest entry. An export with fewer lines is read twice.

@@ -2,7 +2,9 @@ package io.keylane.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.admin.Polling;
+import io.keylane.node.admin.AdminJson;
 import io.keylane.s3server.LocalS3Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +46,21 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
         loadIntoNewCluster(
                 List.of("--import", fixtureDirectory.resolve("files/export.jsonl")),
                 ReleasedFeatureDataIT::markIncompleteValue);
+
+        // No window of the backfilled state begins after its earliest entry, so only the header shows when it becomes
+        // complete.
+        String export = runInStartDirectory("state export").requireSuccess().output();
+        JsonNode state = AdminJson.MAPPER
+                .readTree(export.lines().findFirst().orElseThrow())
+                .get("rolling_states")
+                .get("backfill/backfilled");
+        assertThat(state.at("/backfill/is_finished").asBoolean())
+                .as("%s", state)
+                .isTrue();
+        assertThat(state.path("max_missed_event_time").asLong())
+                .as("%s", state)
+                .isEqualTo(EARLIEST_ENTRY_MILLIS.get("backfill") - 1);
+        assertThat(state.has("later_missed_times")).as("%s", state).isFalse();
     }
 
     /** The export equals one in which a shorter window has expired the records before each rolling state's earliest entry. */
