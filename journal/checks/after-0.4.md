@@ -1,8 +1,8 @@
 # State of the fixes after 0.4.0
 
-Models' independent tests of 0.4.0 left scripts for 139 bugs. Each has a fix. The README's known issues list the remainders of seven of them, and all other open bugs.
-Remainders for which no fix exists are [assumptions](../../docs/reference/guarantees.md#assumptions): broadcast-11, broadcast-12, listed-3, listed-5, listed-13, listed-17, known-15 and rules-4.
-A second model read each proof. It rejected three others, which became uploads-1 (fixed), uploads-3 and the rest of rolling-1.
+Models' independent tests of 0.4.0 left scripts for 139 bugs. Each has a fix. The README's known issues list the remainders, and all other open bugs.
+Remainders for which no fix exists are [assumptions](../../docs/reference/guarantees.md#assumptions): broadcast-11, broadcast-12, listed-3, listed-5, listed-13, listed-17, known-15, rules-4, and erasure-7 without a portable savepoint.
+A second model read each proof, and rejected five others. The proofs of edges-1 and known-17 have had no second reader.
 
 ## Further finds
 
@@ -11,39 +11,64 @@ A second model read each proof. It rejected three others, which became uploads-1
 | 0.4.0 | [core](core.md), [inputs](inputs.md), [operator](operator.md) | 23 | |
 | The first fixes | [claims](claims.md), [watermarks](watermarks.md), [commits](commits.md), [buckets](buckets.md), [offsets](offsets.md) | 10 | |
 | `9098e712` | [state](state.md), [rules](rules.md), [recovery](recovery.md) | 3 losses, 4 wrong answers, 5 stops or stalls, 1 other | Part of state-2; rules-4 is an assumption |
-| The later fixes | [tables](tables.md), [uploads](uploads.md), [replay](replay.md), [ports](ports.md) | 2 losses, 3 wrong answers, 5 other | uploads-3, replay-2 |
+| Their fixes | [tables](tables.md), [uploads](uploads.md), [replay](replay.md), [ports](ports.md) | 2 losses, 3 wrong answers, 5 other | |
+| `077dc676` | [history2](history2.md), [clients2](clients2.md), [operator2](operator2.md) | 3 wrong answers, 2 leaks, 3 stalls, 2 other | Part of operator2-3 |
+| Their fixes, and those of known issues | [copies](copies.md), [erasures](erasures.md), [bursts](bursts.md), [disks2](disks2.md) | 1 loss, 2 wrong answers, 3 stops, 4 other | copies-1, copies-2, erasures-3 |
 
-Twelve of the last 23 came from earlier fixes. The authors of fixes found two more, which are fixed: assist-1, and an erasure that failed beside a schedule.
+Twelve of the 23 in the middle rows came from earlier fixes, and eight of the last 20. The authors of the latest fixes, CI and the chaos runs found ten more:
+verdict-1 (partly open), verdict-2, dashboard-13 and -14, two wrong rates, lookups-3, and chaos-1 to -3.
 
-## Scripts
+## Long checks
 
-On `2a5d76f7`, one run each: 172 of the 173 scripts for the bugs of 0.4.0 pass, and 150 of the 152 for earlier bugs. **[api-6](../bugs/api-6-regression.md) fails again**, and listed-8 and power-7 are incomplete.
-The 22 controls of leaks and security pass there; other controls ran only on the builds of their fixes. Limits of that evidence:
+None ran on the last commit, and all but three chaos cases shared the machine, so time limits were not judged.
 
-- listed-8's script missed its moment, so only a simulation shows the fix. The script of savepoints-7 no longer interrupts its savepoint; `BucketRaceTest` forces that race.
-- endpoints-12's script passed without a failing writer, so it did not exercise the fix. Variants with a lower quota did.
-- The controls of operator-3 and endpoints-12's quota case did not run.
+| Check | Code | Result |
+|---|---|---|
+| The scripts for the bugs of 0.4.0, and of security | `31d85306` | 183 of 185 pass. gateway-11 can no longer trigger its fault, and [its replacement](../bugs/gateway-2-stale-lookups.md) passes. listed-8 misses its moment, on 0.4.0 too, so only a simulation shows that fix. |
+| Their controls | `31d85306` | All 185 pass. |
+| The scripts for earlier bugs | `2f670cdf` | 150 of 152 pass. power-7 is incomplete, as on 0.4.0. **coordinator-2 failed** at a load average of 290: its job of 24,000 files had not ended after 65 s. It passes on `31d85306` at a load of about 100. Load is the likely cause, which was not proved. |
+| Chaos: two soaks, the cases and the broker faults | [Three builds](long-checks-chaos.md) | No violation by the product. 31 aligned and 34 elastic cases of 41 have a verdict; `killed_worker` misses its limit alone too. |
+| Simulation: half aligned, the rest elastic or extended, with nine kinds of run | `077dc676`, `2f670cdf` | No failure in the first 28,500 seeds from 5,000,000, and in the first 20,000 from 5,100,000 |
+| The power-loss soak | [history2](history2.md) | Passes before and after the store's fixes |
+| Data of all four releases; the demo, tutorial and examples | `077dc676` | [Pass](operator2.md) |
+| One hour of load | `077dc676` | Verified output, one attempt, and no growth of disk or latency; see below |
+
+The hour ran the fraud job at 6,000 events/s on two cores, with 200,000 cards, heaps of 1 GiB, and a retention that passed every 12 minutes.
+
+| Minutes | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|
+| Median of each second's p99, ms | 214 | 166 | 137 | 142 | 150 |
+
+From minute 14 on, a storage node's directory had 469 to 604 MB, and its anonymous memory 1,005 to 1,193 MB. Workers rose slowly from 970 to 998 MB, and coordinators stayed below 240 MB. Open files and threads did not grow.
+
+`features/random_operations.py` in `tests/repro` replaces a script whose model expected a longer TTL to discard a new entry.
+endpoints-12's script passes without a failing writer; a copy with a lower quota exercised the fix.
 
 ## Not done
 
-- **No independent tester has tried the last fixes:** those of the store's space (space-1, storage-5, known4-20, repair-3), bursts (broadcast-7, trace-2, known-43, record-2), reopened destinations and restarted workers (endpoints-7, -9, -12, known4-18, sinks-4, topics-1),
-  listed-8, gateway-15, commits-2, the second fixes of erasure-5 and -7, and the fixes that the last four testers made. Each report names the fixes that it only read, among them state-1, state-2 and most of those of erasures.
-- Start with the riskiest: a task thread now blocks while another holds a larger window; a repair may delete an outdated replica's runs before its copy; and a source wrapper that drops offset ranges omits a forgotten partition of a bounded topic silently.
-- Changed tests without a second reader: `BucketUpdateTest.verifyOnlySavepoint`, `REPLAYED` in two lookup checkers, `UnpublishedEpochTest`, the moved refusal in `StoredPositionTest`, and the tests of recovery-6 to -10.
-- `PermissionsTest` and `CoordinatorRoleTest` each failed once at a load average above 100, and their causes are unknown. Several checkouts shared Kafka's test ports then.
-- No long check has run: 30 minutes of chaos, 50,000 seeds, the power-loss soak, an hour of load, and the Kafka faults.
-- No attempt yet: dashboard-5 to -12, known-33, the weakened checks flow-4, known4-32, -33 and -35, and the verdicts on weakened promises. known4-15 was only analysed.
+- **Fixes left to try for a loss or wrong answer:** known4-16 ([align each epoch with a record of several effects](bursts.md)), state-2 (intersecting quorums for the cluster's record), erasure-7 (two options in its entry),
+  verdict-1, and copies-1 (no rolling state of 0.4.0 is complete for one window).
+- **No independent tester has tried** the fixes of erasures-1 and -2, bursts-1, disks2-1 to -4, chaos-3, dashboard-13 and -14, the second fix of verdict-1, and the 503 of `5d9b35dd`. Each report names the fixes that it only read.
+- **Looser tests:** `LookupScenarioTest.hedgesAroundPausedReplica` lets 5 of 20 seeds take up to 150 ms. `ShardMoveTest` no longer loses two replicas of shard 0. `UnpublishedEpochTest` permits 4,520 epochs instead of 4,200.
+  Two lookup tests drop relayed notices. `ReleasedFeatureDataIT.importsExport` expects incomplete values since rolling-1.
+- **Leads from reading:** a shadow's erasure may reach the older savepoints of a job that 0.4.0 has imported. A last-resort joint move may have backup quorums without a common node.
+  A pattern `orders` may claim a deleted topic of `orders.eu` in a replay. `deposed_untuned_broker` had a gap of 5.6 s under load.
+- No new attempt: known-16, known-39, record-2, space-1, audit-3, endpoints-9, streams-leads, and topics-1 on another worker. known-14 has no test.
+- The races were not repeated on cores where 0.4.0 fails them.
 
 ## Costs to reconsider
 
-The [main job](../costs-after-0.4.md) shows none at `2a5d76f7`. Measured once each, on a shared machine:
+The [main job](../costs-after-0.4.md) shows none at `2a5d76f7`, before commits waited for a second backup. Measured once each, on a shared machine:
 
 - A pattern with an exclusion took 40 s instead of 12 s, and a join 77 s instead of 61 s.
 
 Not measured:
 
+- While the leader reaches only one replica of shard 0, the job publishes nothing, and savepoints fail (copies-2).
+- After the import of an export of 0.4.0, a young job's rolling values are incomplete for up to one window.
+- During the first pass of an elastic replay, all lookups get 503.
 - For an S3 increment and each round of a schedule, the storage nodes read all the runs that it relies on.
 - A new job on a topic with a custom partitioner reads on one task for at least 5.5 minutes, unless it declares its former partition counts.
-- After a majority of the coordinators restarts, a dead storage node delays the job by 30 s.
-- Without a leader, lookups get 503 for moving shards, and often for expiring entries.
+- After a majority of the coordinators restarts, a dead replica of shard 0 delays the job by 30 s.
+- Without a leader, lookups get 503 for moving shards.
 - An erasure exits with 1 while a savepoint from the time of a backfill exists.
