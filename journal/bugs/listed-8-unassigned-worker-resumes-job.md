@@ -9,7 +9,8 @@ A failure, and the stop after all workers have left, record no time, because a s
 
 **Rejected.** Logging each registration misses a process that has never reached a leader.
 
-**Test.** `FormerWorkerScenarioTest.staysStoppedWhenUnassignedProcessReturns`.
+**Test.** `FormerWorkerScenarioTest.staysStoppedWhenUnassignedProcessReturns`. The finder's script usually misses its moment, on 0.4.0 too.
+`tests/repro/coordinator/unassigned_worker_resumes_stopped_job.py` pauses the coordinators during the worker's start instead, so no leader knows the process. It fails on 0.4.0 and passes now; its control passes on both.
 
 **Limits.** After a change of the leader, the stop's age comes from two coordinators' wall clocks. If the new leader's is behind by d, a process that has started within d of the stop, and that the former leader has not seen, must be restarted. If the age is negative, only the former rule applies.
 A registration that is delayed in transit makes its process appear that much newer. A repeated stop keeps the first one's time, unless the leader knows a newer process.

@@ -12,7 +12,7 @@ With those of an earlier notice, a result would contain entries that are expired
 **Second fix.** The leader also sends each notice to the replicas of shard 0, on the connection of the directive and before it. While no leader answers, a gateway asks them for a later notice of its layout.
 That supplies the watermarks, and confirms nothing: each result still needs two final answers. It has no layout, so a storage node cannot give a gateway other addresses.
 
-**Test.** `servesExpiringEntriesOfCheckpointWhoseNoticeItHasMissed` was the expected failure. The finder's script passed once; it needs a race, so that proves little. The first fix's test and `failsWhileItCannotConfirmCheckpointsOfRunningJob` now also drop the relayed notices, so that they keep their subject.
+**Test.** `servesExpiringEntriesOfCheckpointWhoseNoticeItHasMissed` was the expected failure. The finder's script passed once; it needs a race, so that proves little. The first fix's test and `failsWhileItCannotConfirmCheckpointsOfRunningJob` now also drop the relayed notices, so that they keep their subject. The latter also runs with them: a reader that is cut off from the coordinators of a running job still gets an error.
 
 **Cost.** Three more notices per commit, for a job that has had a subscriber under this leader. A gateway without a leader sends 30 small requests per second.
 

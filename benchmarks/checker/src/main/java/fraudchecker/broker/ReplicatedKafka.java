@@ -96,10 +96,12 @@ public final class ReplicatedKafka implements AutoCloseable {
 
     /** Sends SIGSTOP or SIGCONT. */
     public void setPaused(int brokerId, boolean isPaused) throws IOException, InterruptedException {
-        String command = "kill -%s %d"
-                .formatted(
-                        isPaused ? "STOP" : "CONT",
-                        Objects.requireNonNull(processes.get(brokerId)).pid());
+        Process process = Objects.requireNonNull(processes.get(brokerId));
+        if (!process.isAlive()) {
+            throw new IOException("Broker %d has ended with exitCode=%d. Its log:%n%s"
+                    .formatted(brokerId, process.exitValue(), Files.readString(getLogFile(brokerId))));
+        }
+        String command = "kill -%s %d".formatted(isPaused ? "STOP" : "CONT", process.pid());
         int exitCode = new ProcessBuilder("sh", "-c", command).start().waitFor();
         if (exitCode != 0) {
             throw new IOException("'%s' returned exitCode=%d".formatted(command, exitCode));
@@ -116,7 +118,7 @@ public final class ReplicatedKafka implements AutoCloseable {
 
     /** Starts a node that is not running, with the data that it has. */
     public void startNode(int nodeId) throws IOException {
-        Path nodeDirectory = Files.createDirectories(directory.resolve("kafka-" + nodeId));
+        Path nodeDirectory = Files.createDirectories(getNodeDirectory(nodeId));
         Path configFile = nodeDirectory.resolve("node.properties");
         try (Writer writer = Files.newBufferedWriter(configFile)) {
             createProperties(nodeId, nodeDirectory).store(writer, null);
@@ -141,7 +143,7 @@ public final class ReplicatedKafka implements AutoCloseable {
                 new ProcessBuilder(command)
                         .redirectErrorStream(true)
                         .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                                nodeDirectory.resolve("node.log").toFile()))
+                                getLogFile(nodeId).toFile()))
                         .start());
     }
 
@@ -191,6 +193,14 @@ public final class ReplicatedKafka implements AutoCloseable {
         } catch (IOException exception) {
             return Set.of();
         }
+    }
+
+    private Path getNodeDirectory(int nodeId) {
+        return directory.resolve("kafka-" + nodeId);
+    }
+
+    private Path getLogFile(int nodeId) {
+        return getNodeDirectory(nodeId).resolve("node.log");
     }
 
     private static String getControllerHost(int nodeId) {

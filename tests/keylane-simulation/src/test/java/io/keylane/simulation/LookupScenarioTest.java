@@ -50,10 +50,15 @@ class LookupScenarioTest extends Scenario {
                 .containsOnly(cluster.getChecker().getCompleted());
     }
 
-    /** A new client's first lookup can spend the hedge budget. The retry timeout is 150 ms. */
     @Test
     void hedgesAroundPausedReplica() {
-        List<Duration> latencies = LongStream.rangeClosed(1, 20)
+        assertThat(measureLookupBesidePausedReplica(1)).isLessThan(Duration.ofMillis(25));
+    }
+
+    /** A new client's first lookup can spend the hedge budget. The retry timeout is 150 ms. */
+    @Test
+    void hedgesBeforeRetryTimeoutWithOtherSeeds() {
+        List<Duration> latencies = LongStream.rangeClosed(2, 21)
                 .mapToObj(this::measureLookupBesidePausedReplica)
                 .sorted()
                 .toList();
@@ -205,16 +210,19 @@ class LookupScenarioTest extends Scenario {
         assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("may have completed");
     }
 
-    @Test
-    void failsWhileItCannotConfirmCheckpointsOfRunningJob() {
-        dropRelayedNotices();
+    @ParameterizedTest
+    @CsvSource({"true, no leading coordinator has confirmed", "false, was not read within 500 ms"})
+    void failsWhileItCannotConfirmCheckpointsOfRunningJob(boolean dropsRelayedNotices, String expectedMessage) {
+        if (dropsRelayedNotices) {
+            dropRelayedNotices();
+        }
         startJob();
         cluster.getNetwork()
                 .partition(
                         List.of(LookupReader.NODE_NAME),
                         cluster.getCoordinators().stream().map(Host::getName).toList());
         runWithInput(Duration.ofSeconds(1));
-        assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("no leading coordinator has confirmed");
+        assertThatThrownBy(reader.runLookup()::join).hasMessageContaining(expectedMessage);
 
         cluster.getNetwork().healPartitions();
         runWithInput(Duration.ofSeconds(2));
