@@ -12,6 +12,6 @@ The refusal of a worker names the command as a remedy.
 
 **First attempt.** Omitting the further topics fixed only clients2-3.
 
-**Tests.** Both scripts failed without the fix. `ReplayPreparationTest` and `KafkaTopicsTest.addsDeletedTopicOfLastWorkers` cover the new methods.
+**Tests.** Both scripts failed without the fix. `ReplayPreparationTest` and `KafkaTopicsTest.addsDeletedTopicOfLastWorkers` fail if the replay builds the current graph, and if the pattern adds no deleted topic.
 
 **Cost.** After a deletion, the operator runs one command before the new version starts. A pattern that matches no topic at all still fails, also in a command.

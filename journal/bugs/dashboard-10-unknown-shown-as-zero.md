@@ -11,6 +11,6 @@ The rate during a Kafka outage stays 0, which the workers measure.
 
 "n/a" also replaces the read latency of a second without reads, the epochs and lagging shards of a node that does not report, and the under-replicated shards while a storage node is unknown.
 
-**Test.** `LostNodeStatusScenarioTest.showsRateAsUnknownUntilNewLeaderHasStatistics`, `DashboardIT` and `MonitoringIT`.
+**Test.** `LostNodeStatusScenarioTest.showsRateAsUnknownUntilNewLeaderHasStatistics`, `DashboardIT` and `MonitoringIT`, which fails if the page shows an unknown figure as 0.
 
 **Cost.** Readers of `status --json` get -1 where they got 0. Scheduling still uses the statistics of any worker.

@@ -10,6 +10,6 @@
 
 **Rejected.** No refresh while text is selected: a forgotten selection would show old figures as current.
 
-**Test.** `MonitoringIT` measures the card's overflow at three widths, and keeps a selection through a further incident.
+**Test.** `MonitoringIT` measures the card's overflow at three widths, and keeps a selection through a further incident. It fails without either change; the overflow is then 161 px.
 
 **Cost.** None.

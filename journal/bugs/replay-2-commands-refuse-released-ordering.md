@@ -19,7 +19,7 @@ A comparison of both releases' jars showed that sliding windows with panes were 
 
 **A wrong guess.** The second fingerprint first counted only if the checkpoint had stored none, as a sign of 0.4.0. But a coordinator that replays a log of 0.4.0 stores one.
 
-**Tests.** `ReleasedFingerprintTest` has five values that the jars of 0.4.0 computed; the first fingerprint differs from four. `CrashedJobScenarioTest.acceptsCommandWithReleasedFingerprintOfWorkers` covers the admission.
+**Tests.** `ReleasedFingerprintTest` has five values that the jars of 0.4.0 computed; four fail if the released fingerprint is computed like the current one. `CrashedJobScenarioTest.acceptsCommandWithReleasedFingerprintOfWorkers` covers the admission.
 Broadcast state was only read. A [later test](../checks/disks2.md) repeated the steps on real processes.
 
 **Cost.** A command whose code differs only by an added broadcast state is now admitted for a job without one, like any that differs only within its functions. Such a command cannot defer output for a crashed job of 0.4.0.
