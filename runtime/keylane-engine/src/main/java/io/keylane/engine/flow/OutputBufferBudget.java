@@ -1,6 +1,7 @@
 package io.keylane.engine.flow;
 
 import io.keylane.api.function.UnattributedException;
+import io.keylane.protocol.runtime.DeadlockDetector;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -10,16 +11,16 @@ import java.util.concurrent.locks.ReentrantLock;
  *
  * <p>Thread-safe.
  *
- * <p>Invariant: the holder of the permit waits for another thread only while the {@link PointReadBudget} is exhausted, and then no
- * thread waits for the permit. So all waits end.
+ * <p>Invariant: the engine makes the holder of the permit wait for another thread only while the {@link PointReadBudget} is exhausted, and
+ * then no thread waits for the permit. The {@link DeadlockDetector} covers the job's own locks. So all waits end.
  */
 public final class OutputBufferBudget {
-    private static final long POLL_INTERVAL_MILLIS = 10;
-
     private final long maxBytes;
     private final int taskCount;
     private final PointReadBudget pointReads;
     private final ReentrantLock permit = new ReentrantLock();
+    private final DeadlockDetector detector = new DeadlockDetector();
+    private volatile long holderThreadId = DeadlockDetector.getCurrentThreadId();
 
     OutputBufferBudget(long maxBytes, int taskCount, PointReadBudget pointReads) {
         this.maxBytes = maxBytes;
@@ -40,11 +41,12 @@ public final class OutputBufferBudget {
     /** Blocks until this thread has the permit, and returns true; or returns false if it must continue without it. */
     public boolean tryAcquirePermit() {
         try {
-            while (!permit.tryLock(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-                if (pointReads.isExhausted()) {
+            while (!permit.tryLock(DeadlockDetector.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+                if (pointReads.isExhausted() || detector.mayWaitForCurrentThread(holderThreadId)) {
                     return false;
                 }
             }
+            holderThreadId = DeadlockDetector.getCurrentThreadId();
             return true;
         } catch (InterruptedException exception) {
             throw new UnattributedException(exception);

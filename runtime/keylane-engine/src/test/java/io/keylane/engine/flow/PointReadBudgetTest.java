@@ -2,7 +2,9 @@ package io.keylane.engine.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -44,6 +46,26 @@ class PointReadBudgetTest {
     }
 
     @Test
+    void unblocksThreadWhoseLockLargestHolderNeeds() throws InterruptedException {
+        var lock = new ReentrantLock();
+        holdReads("large", 90, false);
+        Thread thread = startBlockedThread(() -> {
+            lock.lock();
+            try {
+                holdReads("small", 20, false);
+                budget.awaitCapacity(false);
+            } finally {
+                lock.unlock();
+            }
+        });
+
+        lock.lockInterruptibly();
+
+        thread.join();
+        assertThat(budget.tryAwaitRelease(() -> {})).isTrue();
+    }
+
+    @Test
     void notifiesWaiterOnceBudgetIsNoLongerExhausted() {
         AtomicInteger notificationCount = new AtomicInteger();
         Runnable waiter = notificationCount::incrementAndGet;
@@ -59,12 +81,18 @@ class PointReadBudgetTest {
     }
 
     private Thread startBlockedHolder(boolean hasPermit) throws InterruptedException {
-        Thread thread = new Thread(() -> {
+        return startBlockedThread(() -> {
             holdReads("small", 20, false);
             budget.awaitCapacity(hasPermit);
         });
+    }
+
+    private static Thread startBlockedThread(Runnable action) throws InterruptedException {
+        Thread thread = new Thread(action);
+        thread.setDaemon(true);
         thread.start();
-        while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+        while (thread.isAlive()
+                && !Set.of(Thread.State.WAITING, Thread.State.TIMED_WAITING).contains(thread.getState())) {
             Thread.sleep(1);
         }
         assertThat(thread.isAlive()).isTrue();

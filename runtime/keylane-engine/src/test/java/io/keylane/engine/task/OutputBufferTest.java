@@ -7,8 +7,13 @@ import io.keylane.api.function.Output;
 import io.keylane.api.function.SideOutput;
 import io.keylane.engine.flow.EffectBudget;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The buffers of two tasks, whose output for one record is a quarter of the heap each. */
 @Timeout(60)
@@ -19,9 +24,15 @@ class OutputBufferTest {
     private final EffectBudget budget = new EffectBudget(Long.MAX_VALUE, 4, 4L * RECORD_COUNT * RECORD_BYTES);
     private final OutputBuffer buffer = new OutputBuffer(budget.getOutputBufferBudget());
     private final AtomicInteger otherEmissionCount = new AtomicInteger();
+    private Lock otherFunctionLock = new ReentrantLock();
     private final Thread otherTask = new Thread(() -> {
         var otherBuffer = new OutputBuffer(budget.createGuestBudget().getOutputBufferBudget());
-        otherBuffer.collectOutput((record, output) -> emitRecords(output, otherEmissionCount), "input");
+        this.otherFunctionLock.lock();
+        try {
+            otherBuffer.collectOutput((record, output) -> emitRecords(output, otherEmissionCount), "input");
+        } finally {
+            this.otherFunctionLock.unlock();
+        }
         otherBuffer.flushOutput(createOutput(() -> {}));
     });
 
@@ -61,6 +72,20 @@ class OutputBufferTest {
         startOtherTask();
 
         budget.getPointReadBudget().holdReads(otherTask, () -> false, budget.getMaxReadCount(), false);
+
+        assertOtherTaskFinishes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotBlockThreadWhoseLockHolderNeeds(boolean isReadLock) throws InterruptedException {
+        var lock = new ReentrantReadWriteLock();
+        otherFunctionLock = isReadLock ? lock.readLock() : lock.writeLock();
+        buffer.collectOutput((record, output) -> emitRecords(output, new AtomicInteger()), "input");
+        startOtherTask();
+
+        // The timeout of a test does not interrupt lock().
+        lock.writeLock().lockInterruptibly();
 
         assertOtherTaskFinishes();
     }
