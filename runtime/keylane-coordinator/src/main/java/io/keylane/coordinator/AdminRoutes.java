@@ -9,6 +9,7 @@ import io.keylane.node.NodeContext;
 import io.keylane.node.admin.AdminHandler;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.HistoryPosition;
+import io.keylane.protocol.PinnedCheckpoint;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.BitSet;
@@ -140,11 +141,7 @@ final class AdminRoutes {
         addJobRoute(
                 "GET", "/recovery-point", query -> callLeader(leader -> leader.describeCheckpoint(query.get("job"))));
         addConfirmedRoute("GET", "/output", query -> callLeader(leader -> leader.describeOutput(query.get("job"))));
-        addJobRoute(
-                "POST",
-                "/pins",
-                query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(
-                        query.get("job"), Boolean.parseBoolean(query.get("accepts_blocked_replay"))))));
+        context.addAdminRoute("POST", "/pins", this::pinCheckpoint);
         addConfirmedRoute(
                 "POST",
                 "/pins/renew",
@@ -159,6 +156,23 @@ final class AdminRoutes {
                     leader.releasePin(query.get("job"), parsePin(query));
                     return Map.of();
                 }));
+    }
+
+    private PinnedCheckpoint pinCheckpoint(Map<String, String> query) throws InterruptedException {
+        String jobName = query.get("job");
+        PinnedCheckpoint pin = awaitResult(callLeader(
+                leader -> leader.pinCheckpoint(jobName, Boolean.parseBoolean(query.get("accepts_blocked_replay")))));
+        try {
+            awaitBackup(leader -> leader.awaitBackups(jobName), BACKUP_TIMEOUT);
+        } catch (IllegalStateException exception) {
+            // The client repeats its request, and this pin would delay erasures until its lease ends.
+            callLeader(leader -> {
+                leader.releasePin(jobName, pin.checkpoint());
+                return true;
+            });
+            throw exception;
+        }
+        return pin;
     }
 
     /** Delays the response until the cluster's record has a backup. Monitoring routes answer without one. */

@@ -11,6 +11,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,10 +81,19 @@ final class CoordinatorRoleTest {
             cluster.stopNode("storage-1");
             cluster.stopNode("storage-2");
             Thread.sleep(4000); // The leader applies a commit without its backup after 3 s.
-            String leader = cluster.waitForStatus(status -> true).leader();
+            StatusResponse stalled = cluster.waitForStatus(status -> true);
+            String leader = stalled.leader();
 
             assertThatThrownBy(() -> cluster.postJson(leader, "/pins", Map.of(), PinnedCheckpoint.class))
                     .hasMessageContaining("Too few storage nodes have synced the coordinators' backup");
+
+            // No client knows that pin. The status omits the last commit, which has no backup.
+            long shownEpoch = Objects.requireNonNull(stalled.lastCheckpoint()).epoch();
+            for (long epoch = shownEpoch; epoch < shownEpoch + 10; epoch++) {
+                Map<String, String> pin = Map.of("attempt", "" + stalled.attempt(), "epoch", "" + epoch);
+                assertThatThrownBy(() -> cluster.postJson(leader, "/pins/renew", pin, Map.class))
+                        .hasMessageContaining("is not pinned");
+            }
         }
     }
 }
