@@ -30,3 +30,7 @@ that the old topic took. So there a partition now has one batch in flight. A mod
 
 So only the original partition can take them, where Kafka refuses the second copy. The job could add it only with Alter on the topic, and would move the keys of all its other producers and consumers.
 Transactions would fence the batch, but are rejected above. The stop is therefore an assumption in the guarantees. `RecreatedOutputTest.failsToPublishStoredRecordOfMissingPartition` shows it, and then that the added partition accepts the delayed batch.
+
+**Second reader.** A model checked that proof against the source of Kafka 4.0, and found it right. `Produce` has no topic id before version 13 (4.1), `KafkaApis` checks only the partition's name,
+and `ProducerAppendInfo` accepts any epoch and sequence of a producer without state. The proof covers a request without an answer, which a kill or a timeout can leave at any recreation.
+It does not cover a writer that survives with all answers: its takeover could move the records, but does not know that, and also stops. A sealed stream, as after a stop, moves them.

@@ -1,4 +1,4 @@
-# A marker that Kafka omitted at a change of producer id stopped the job
+# A marker that Kafka omitted at a change of producer id stopped the job (partly open)
 
 **Found by** a model's review of the documented limits. The code confirms it; the omission itself was not reproduced at that moment.
 
@@ -15,11 +15,19 @@ That left about 60 takeovers in a row that all fail, and a last transaction of 0
 
 **What remains.** That request needs Alter on the cluster. Without it, Kafka offers no way to end the transaction; the job stops and names the permission. An omitted marker of 0.1.0 with a former id still stops the job, because its records may be the only copy.
 
-**Why that has no fix.** It is an assumption in the guarantees, for three reasons:
+**An attempted proof that this has no fix** had three steps. A second model checked them against the source of Kafka 4.0:
 
-1. Only a marker ends an open transaction. Kafka's `ProducerStateManager` never expires a producer that has one, so committed readers wait until retention has removed its records.
-2. Only `WriteTxnMarkers` appends a marker. A client needs Alter for it. A coordinator sends it only for the current transaction of a transactional id, and a former producer id can only repeat its last `EndTxn`.
-3. No reserve prevents the change of the id. Each takeover must take an epoch to fence its predecessor before it repairs anything, any number of them can crash in between, and an epoch has 15 bits.
+| Step | Verdict |
+|---|---|
+| Only a marker ends an open transaction. | Right: `ProducerStateManager.isProducerExpired` keeps a producer that has one. |
+| Only `WriteTxnMarkers` appends a marker, and a coordinator sends it only for the current producer id. | Right: `KafkaApis` requires Alter or ClusterAction, and `TransactionCoordinator` refuses another id. |
+| Each takeover must take an epoch before it repairs anything. | **Wrong.** `DescribeTransactions` gives the id and epoch, `AddPartitionsToTxn` accepts them, and `EndTxn` up to version 4 does not raise the epoch. |
+
+A test on Kafka 4.4 set the epoch to 32,766 after an omitted marker, and sent those requests three times. The open transaction ended, and the epoch stayed. So failed takeovers need not use up the reserve, and that stop is an **open bug**.
+
+**Not built.** Such an abort before the fence. A takeover must first commit a replacement of the progress record, or the old record's commit marker can outlast the evidence of the abort, which would lose output. Without a fence, that commit could mix with another writer's transaction.
+
+**What has no fix.** Kafka also forgets a producer id after `transactional.id.expiration.ms` (7 days) without a transaction (`TransactionStateManager.shouldExpire`). If the job is down that long after an omitted marker, the first two steps apply. That is an assumption in the guarantees; it was read, not run.
 
 `ReplicatedTopicTest.failsToEndTransactionOfFormerProducerIdWithoutAlter` shows the stop and its message. Its proxy returns the authorizer's error.
 

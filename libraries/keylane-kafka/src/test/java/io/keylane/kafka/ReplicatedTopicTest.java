@@ -343,7 +343,7 @@ class ReplicatedTopicTest {
         }
     }
 
-    @KnownIssue("An assumption: only WriteTxnMarkers ends a transaction of a former producer id, and it needs Alter.")
+    @KnownIssue("known-17: each takeover takes an epoch, and a transaction of a former producer id needs Alter.")
     @Test
     void failsToEndTransactionOfFormerProducerIdWithoutAlter() throws Exception {
         try (var unmarked = new OpenTopic("denied-unmarked", List.of(3), Map.of());
