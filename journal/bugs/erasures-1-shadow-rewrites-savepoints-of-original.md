@@ -10,6 +10,6 @@
 
 **Rejected.** Following origins through other names cannot tell this case from a new job that takes a former name as a shadow.
 
-**Test.** `SavepointRegistryTest.listsNoSavepointOfReplacedInstanceForItsShadow`.
+**Test.** `SavepointRegistryTest.listsNoSavepointOfReplacedInstanceForItsShadow`. A later tester saw both of its cases fail with the fix reverted.
 
 **Cost.** One more field in a link.

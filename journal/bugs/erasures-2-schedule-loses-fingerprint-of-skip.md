@@ -8,6 +8,6 @@
 
 **Fix.** For a skip that the input no longer identifies, a round searches all scheduled savepoints in its parent, newest first. A skip matches by source, input identity, partition, offset and time, so any instance's is valid.
 
-**Test.** `OffsetTranslationTest.translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint`.
+**Test.** `OffsetTranslationTest.translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint`. A later tester saw both of its cases fail with the search limited to the series' previous savepoint, as before the fix.
 
 **Cost.** One more listing per round. While a skip has no fingerprint, each portable round reads all manifests in the parent.

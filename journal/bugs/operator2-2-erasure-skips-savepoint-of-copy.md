@@ -11,6 +11,6 @@ A copy and its original continue one instance, so their checkpoint ids have no c
 
 **Rejected.** The manifest's creation time depends on the clocks of two machines.
 
-**Test.** `StoredStateIT.erasesFromSavepointThatOriginalHasWrittenAfterCopy`.
+**Test.** `StoredStateIT.erasesFromSavepointThatOriginalHasWrittenAfterCopy`. A later tester saw it fail with the fix reverted.
 
 **Cost.** One more request per erasure.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Skips a record, writes a portable savepoint, and lets the record expire in the original. A later portable savepoint must still give a job
 on a mirror the skip. --case lists the steps in between: "rotate" rotates the key, "plain" writes a round without --portable, and "restore"
-restores the job, which starts another series. "base" uses savepoint create --base for the last savepoint. With --control, nothing expires."""
+restores the job, which starts another series. "base" uses savepoint create --base for the last savepoint. "prune" writes a round without
+--portable that keeps only itself, and "move" continues in another parent. With --control, nothing expires."""
 import json
 
 from harness import IS_CONTROL, Cluster, InputGenerator, get_case, log_message, read_manifest, run_script, wait_for_output, wait_until
@@ -28,8 +29,8 @@ def run_scenario(environment):
     backups = environment.directory / "backups"
     key_options = ["--encryption-key", environment.create_key_file("key")]
 
-    def write_round(*options):
-        primary.run_command("savepoint", "schedule", "--keep", 5, *key_options, *options, backups)
+    def write_round(*options, kept_count=5):
+        primary.run_command("savepoint", "schedule", "--keep", kept_count, *key_options, *options, backups)
         savepoint = max(backups.glob("2*"))
         log_message(f"{savepoint.name}: {json.dumps([value for name, value in read_manifest(savepoint).items() if 'skip' in name])}")
         return savepoint
@@ -44,6 +45,10 @@ def run_scenario(environment):
             savepoint = write_round("--portable")
         elif step == "plain":
             savepoint = write_round()
+        elif step == "prune":
+            savepoint = write_round(kept_count=1)
+        elif step == "move":
+            backups = environment.directory / "other-backups"
         elif step == "restore":
             primary.run_command("savepoint", "restore", "--replace", *key_options, savepoint)
     if "base" in steps:

@@ -93,6 +93,24 @@ final class ErasureProgressTest {
     }
 
     @Test
+    void waitsForPredecessorsSavepointThatOtherJobMayNeed() {
+        var shared = new SavepointLocation("other", "host", "/shared", "deleted", new CheckpointId(1, 1));
+        var restored = new SavepointLocation(jobName, "host", "/restored", "deleted", new CheckpointId(1, 2));
+        registerSavepoint(shared, true);
+        registerSavepoint(restored, true);
+        assertThat(cluster.runImport("other", IMPORT_PLAN, new long[4]).status()).isEqualTo(EditStatus.FINISHED);
+        addErasure("erasure", 1);
+        cluster.runUntil(() -> listErasures().get(0).purgeEpochMillis() != null, 5000);
+
+        cluster.runUntil(() -> cluster.getLeader().getErasures().tryRecordRewrite("erasure", restored), 5000);
+        cluster.runForMillis(1000);
+
+        assertThat(listErasures().get(0).waitReason()).endsWith("the savepoints /shared");
+        cluster.runUntil(() -> cluster.getLeader().getErasures().tryRecordRewrite("erasure", shared), 5000);
+        cluster.runUntil(() -> listErasures().get(0).completionEpochMillis() != null, 5000);
+    }
+
+    @Test
     void purgesJobThatWasRestoredFromSavepointWithErasedBytes() {
         var restored = new SavepointLocation(jobName, "host", "/restored", "instance", new CheckpointId(1, 1));
         var later = new SavepointLocation(jobName, "host", "/later", "instance", new CheckpointId(1, 9));

@@ -83,10 +83,14 @@ final class ScriptedCluster {
 
     /** Imports no entries, and returns the last directive. */
     EditDirective runImport(ImportPlan plan, long[] keyGroupWatermarks) {
+        return runImport("job", plan, keyGroupWatermarks);
+    }
+
+    EditDirective runImport(String jobName, ImportPlan plan, long[] keyGroupWatermarks) {
         List<EditDirective> directives = new ArrayList<>();
         Transport tool = simulation.startNode("tool").getTransport();
         tool.setHandler((senderName, message) -> directives.add((EditDirective) message));
-        var request = new EditRequest("job", 1, plan, 0, 0, null, null, null);
+        var request = new EditRequest(jobName, 1, plan, 0, 0, null, null, null);
         runForMillis(2000);
         for (int requestCount = 0; requestCount < 30; requestCount++) {
             tool.sendMessage(log.getLeaderName(), request);
@@ -94,7 +98,7 @@ final class ScriptedCluster {
             var grant = directives.get(directives.size() - 1).grant();
             if (grant != null) {
                 request =
-                        new EditRequest("job", 1, plan, grant.jobId(), grant.attempt(), null, keyGroupWatermarks, null);
+                        new EditRequest(jobName, 1, plan, grant.jobId(), grant.attempt(), null, keyGroupWatermarks, null);
             }
         }
         return directives.get(directives.size() - 1);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param unrecordedJobIds the deleted jobs that nodes other than {@code holders} may have
  * @param hasPin whether a command has pinned a checkpoint of the job, as one that writes a savepoint has
  * @param links those of all jobs
+ * @param sharedSavepoints those that may be a predecessor's, but which the job's list omits because another job may need them
  */
 public record ErasureScope(
         int jobId,
@@ -22,7 +23,8 @@ public record ErasureScope(
         List<String> lostJobs,
         List<Integer> unrecordedJobIds,
         boolean hasPin,
-        List<InstanceLink> links) {
+        List<InstanceLink> links,
+        List<SavepointLocation> sharedSavepoints) {
     /**
      * @param endpoint null if the leader has not heard from the node
      * @param isInPlacement whether the node follows the job's checkpoints

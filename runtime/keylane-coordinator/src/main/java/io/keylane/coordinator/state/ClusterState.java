@@ -297,7 +297,7 @@ public final class ClusterState {
         getHistory(jobName).recordEdit(finished, finish.epochMillis());
         if (finish.origin() != null) {
             if (replaced != null) {
-                savepoints = savepoints.addLink(new InstanceLink(jobName, replaced.instanceId(), null));
+                savepoints = savepoints.addReplacedJob(replaced);
             }
             savepoints = savepoints.addLink(new InstanceLink(
                     jobName, imported.instanceId(), finish.origin(), replaced == null ? "" : replaced.instanceId()));

@@ -3,9 +3,11 @@ package io.keylane.coordinator.state;
 import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.coordinator.admin.SavepointLocation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -20,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public record SavepointRegistry(long revision, List<SavepointLocation> locations, List<InstanceLink> links) {
     static final SavepointRegistry EMPTY = new SavepointRegistry(0, List.of(), List.of());
 
+    /** Selects those links of the name of an existing job that belong to it. */
+    private interface LinkSelector {
+        List<InstanceLink> selectLinks(JobRecord job, List<InstanceLink> namedLinks);
+    }
+
     /** Includes the savepoints of the job's {@code instanceId} that only a job which was restored from them lists. */
     public List<SavepointLocation> listLocations(String jobName, @Nullable String instanceId) {
         return locations.stream()
@@ -31,14 +38,30 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
 
     /** Returns {@code jobName} and the name of each deleted job that has shared an instance with one of these, since a restore or import can rename a job. */
     public Set<String> listLinkedJobNames(String jobName, Function<String, @Nullable JobRecord> jobFinder) {
-        return collectJobNames(jobName, listFormerLinks(jobName, jobFinder));
+        return collectJobNames(jobName, listFormerLinks(jobName, jobFinder, SavepointRegistry::selectOwnLinks));
     }
 
     /** Returns the locations of all {@link #listLinkedJobNames linked jobs}, without those of a later job that has taken one's name. */
     public List<SavepointLocation> listErasedLocations(
             String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+        return listLinkedLocations(jobName, jobFinder, SavepointRegistry::selectOwnLinks);
+    }
+
+    /**
+     * Returns the further locations that may be those of a linked job, although another existing job may need them for a rollback: that
+     * one has their job's name, and is not known to have replaced their instance. An erasure changes them only on request.
+     */
+    public List<SavepointLocation> listSharedLocations(String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+        Set<SavepointLocation> erasedLocations = Set.copyOf(listErasedLocations(jobName, jobFinder));
+        return listLinkedLocations(jobName, jobFinder, SavepointRegistry::selectReplacedLinks).stream()
+                .filter(location -> !erasedLocations.contains(location))
+                .toList();
+    }
+
+    private List<SavepointLocation> listLinkedLocations(
+            String jobName, Function<String, @Nullable JobRecord> jobFinder, LinkSelector ownLinkSelector) {
         JobRecord job = jobFinder.apply(jobName);
-        Set<InstanceLink> formerLinks = listFormerLinks(jobName, jobFinder);
+        Set<InstanceLink> formerLinks = listFormerLinks(jobName, jobFinder, ownLinkSelector);
         Set<String> jobNames = collectJobNames(jobName, formerLinks);
         return concatDistinct(
                 listLocations(jobName, job == null ? null : job.instanceId()),
@@ -65,12 +88,12 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
     }
 
     /** Returns all links but those that belong to another existing job than {@code jobName}. */
-    private Set<InstanceLink> listFormerLinks(String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+    private Set<InstanceLink> listFormerLinks(String jobName, Function<String, @Nullable JobRecord> jobFinder, LinkSelector ownLinkSelector) {
         Set<InstanceLink> formerLinks = new LinkedHashSet<>(concatDistinct(links, createLinks(locations)));
         formerLinks.stream().collect(Collectors.groupingBy(InstanceLink::job)).forEach((name, namedLinks) -> {
             JobRecord job = name.equals(jobName) ? null : jobFinder.apply(name);
             if (job != null) {
-                selectOwnLinks(job, namedLinks).forEach(formerLinks::remove);
+                ownLinkSelector.selectLinks(job, namedLinks).forEach(formerLinks::remove);
             }
         });
         return formerLinks;
@@ -78,10 +101,7 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
 
     /** Returns those links of the name of {@code job} that restores and imports connect to it, by their origin or by replacing an instance. Releases before 0.5.0 recorded none, so then all may. */
     private static List<InstanceLink> selectOwnLinks(JobRecord job, List<InstanceLink> namedLinks) {
-        if (job.isImported()
-                && namedLinks.stream()
-                        .noneMatch(link ->
-                                link.origin() != null && link.instanceId().equals(job.instanceId()))) {
+        if (hasUnrecordedOrigin(job, namedLinks)) {
             return namedLinks;
         }
         Set<String> instanceIds = new HashSet<>(Set.of(job.instanceId()));
@@ -95,6 +115,39 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
                 .filter(instanceId -> !instanceId.isEmpty())
                 .toList()));
         return ownLinks;
+    }
+
+    /** Returns the links of the instance of {@code job}, and of those that it is known to have replaced, directly or in turn. */
+    private static List<InstanceLink> selectReplacedLinks(JobRecord job, List<InstanceLink> namedLinks) {
+        Map<String, String> replacedIdsByInstanceId = new HashMap<>();
+        namedLinks.stream()
+                .filter(link -> link.origin() != null)
+                .forEach(link -> replacedIdsByInstanceId.put(link.instanceId(), link.replacedInstanceId()));
+        Set<String> instanceIds = new HashSet<>();
+        for (String id = job.instanceId(); id != null; id = replacedIdsByInstanceId.remove(id)) {
+            instanceIds.add(id);
+        }
+        return namedLinks.stream()
+                .filter(link -> instanceIds.contains(link.instanceId()))
+                .toList();
+    }
+
+    private static boolean hasUnrecordedOrigin(JobRecord job, List<InstanceLink> candidateLinks) {
+        return job.isImported()
+                && candidateLinks.stream()
+                        .noneMatch(link ->
+                                link.origin() != null && link.instanceId().equals(job.instanceId()));
+    }
+
+    /** If a release before 0.5.0 has imported {@code replaced}, this also records that it may have replaced each instance of its name. */
+    SavepointRegistry addReplacedJob(JobRecord replaced) {
+        List<InstanceLink> addedLinks = new ArrayList<>(List.of(new InstanceLink(replaced.name(), replaced.instanceId(), null)));
+        if (hasUnrecordedOrigin(replaced, links)) {
+            concatDistinct(links, createLinks(locations)).stream()
+                    .filter(link -> link.job().equals(replaced.name()))
+                    .forEach(link -> addedLinks.add(new InstanceLink(replaced.name(), replaced.instanceId(), null, link.instanceId())));
+        }
+        return new SavepointRegistry(revision, locations, concatDistinct(links, addedLinks));
     }
 
     /** Keeps the revision, which later commands of an earlier release's log expect. */

@@ -10,6 +10,7 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.StateCatalog;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +99,7 @@ final class SavepointRegistryTest {
         importJob("second", "shadow", "a");
 
         assertThat(listErasedLocations("second")).isEmpty();
+        assertThat(listSharedLocations("second")).isEmpty();
     }
 
     /** The replacing state is that of the shadow, or of an export that names no instance. */
@@ -110,7 +112,43 @@ final class SavepointRegistryTest {
         importJob("first", "current", parentInstanceId);
 
         assertThat(listErasedLocations("second")).isEmpty();
+        assertThat(listSharedLocations("second")).isEmpty();
         assertThat(listErasedLocations("first")).containsExactly(monday);
+    }
+
+    @Test
+    void sharesSavepointOfDeletedJobWithLaterJobThatContinuesItUnderItsName() {
+        createJob("first", "a");
+        registerSavepoint(monday);
+        applyChange("first", new Change.DeleteJob());
+        importJob("second", "renamed", "a");
+        importJob("first", "current", "a");
+        registerSavepoint(createLocation("first", "/current", "current"));
+
+        assertThat(listErasedLocations("second")).isEmpty();
+        assertThat(listSharedLocations("second")).containsExactly(monday);
+        assertThat(listSharedLocations("first")).isEmpty();
+    }
+
+    /** An earlier release has not recorded whether its import replaced the instance "a", or followed its deletion. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void sharesSavepointThatPrecedesImportOfEarlierRelease(int replacementCount) {
+        createJob("first", "a");
+        registerSavepoint(monday);
+        importJob("second", "shadow", "a");
+        importJob("first", "instance-0", null);
+        registerSavepoint(createLocation("first", "/imported", "instance-0"));
+        for (int index = 0; index < replacementCount; index++) {
+            importJob("first", "instance-" + (index + 1), "instance-" + index);
+        }
+
+        assertThat(listErasedLocations("second")).isEmpty();
+        assertThat(listSharedLocations("second")).containsExactly(monday);
+    }
+
+    private List<SavepointLocation> listSharedLocations(String jobName) {
+        return state.getSavepoints().listSharedLocations(jobName, state::findJob);
     }
 
     private List<SavepointLocation> listErasedLocations(String jobName) {
@@ -127,7 +165,8 @@ final class SavepointRegistryTest {
         applyChange(jobName, new Change.CreateJob(instanceId, LIVE_JOB.placement()));
     }
 
-    private void importJob(String jobName, String instanceId, String parentInstanceId) {
+    /** {@code parentInstanceId} is null for an import by an earlier release. */
+    private void importJob(String jobName, String instanceId, @Nullable String parentInstanceId) {
         String importName = ImportNames.toImportName(jobName);
         createJob(importName, instanceId);
         applyChange(
@@ -143,7 +182,7 @@ final class SavepointRegistryTest {
                         null,
                         List.of(),
                         List.of(),
-                        ImportOrigin.fromInstance(parentInstanceId),
+                        parentInstanceId == null ? null : ImportOrigin.fromInstance(parentInstanceId),
                         null));
     }
 

@@ -2,6 +2,7 @@ package io.keylane.transfer.edit;
 
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
+import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Applies one erasure to the job's registered savepoints and to {@code namedSavepoints}.
@@ -49,7 +51,10 @@ record SavepointErasures(
         List<SavepointLocation> reachedLocations = new ArrayList<>();
         Set<UnreachedSavepoint> unreachedSavepoints = new LinkedHashSet<>();
         Set<SavepointAddress> sharedSavepoints = new LinkedHashSet<>();
-        for (SavepointLocation location : waitForWriters(unreachedSavepoints)) {
+        List<SavepointLocation> locations = waitForWriters(unreachedSavepoints);
+        ErasureScope scope = client.describeErasureScope(jobName);
+        locations.addAll(selectRequestedLocations(scope.sharedSavepoints(), locations, failures));
+        for (SavepointLocation location : locations) {
             if (location.equals(SavepointLocation.UNLISTED)) {
                 failures.add(
                         "savepoints that the list lacks, since the coordinators have lost their log. Name them with"
@@ -91,7 +96,6 @@ record SavepointErasures(
                                 + " Name it with --savepoint to rewrite it, or run 'keylane savepoint forget' on this cluster")
                         .formatted(savepoint)));
         Set<Integer> allMatchedIndexes = new HashSet<>();
-        List<InstanceLink> links = client.describeErasureScope(jobName).links();
         for (SavepointAddress address : addresses) {
             try {
                 SavepointStorage storage = address.openStorage(savepointAccess);
@@ -101,7 +105,7 @@ record SavepointErasures(
                 SavepointEraser.Rewrite rewrite = SavepointEraser.eraseKeys(storage, request, isDeferred, lockTimeout);
                 allMatchedIndexes.addAll(rewrite.matchedIndexes());
                 SavepointManifest manifest = SavepointManifest.readManifest(storage);
-                Set<String> formerNames = findFormerNames(storage, manifest, links);
+                Set<String> formerNames = findFormerNames(storage, manifest, scope.links());
                 if (!formerNames.isEmpty()) {
                     failures.add(
                             ("the savepoint %s of another job instance, under the names %s, which an import may have renamed."
@@ -140,6 +144,27 @@ record SavepointErasures(
                             .collect(Collectors.joining("; "))));
         }
         return allMatchedIndexes;
+    }
+
+    /** Returns those of {@code sharedLocations} whose path is named or listed anyway, and adds the others to {@code failures}. */
+    private List<SavepointLocation> selectRequestedLocations(
+            List<SavepointLocation> sharedLocations, List<SavepointLocation> listedLocations, List<String> failures) {
+        Set<String> requestedPaths = Stream.concat(
+                        namedSavepoints.stream().map(SavepointAddress::text),
+                        listedLocations.stream().map(SavepointLocation::path))
+                .collect(Collectors.toSet());
+        List<SavepointLocation> requestedLocations = new ArrayList<>();
+        for (SavepointLocation location : sharedLocations) {
+            if (requestedPaths.contains(location.path())) {
+                requestedLocations.add(location);
+            } else {
+                failures.add(
+                        ("the savepoint %s on %s of job='%s', which is unchanged, since another job may need it for a rollback."
+                                        + " Name it with --savepoint to rewrite it, or run 'keylane savepoint delete' for the job that lists it")
+                                .formatted(location.path(), location.host(), location.job()));
+            }
+        }
+        return requestedLocations;
     }
 
     private Set<String> findFormerNames(SavepointStorage storage, SavepointManifest manifest, List<InstanceLink> links)

@@ -12,6 +12,7 @@ import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.ErasureRegistry;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.SavepointRegistry;
 import io.keylane.coordinator.state.StoredErasure;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.EditMessage.PurgeResponse;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -314,7 +316,11 @@ public final class ErasureScheduler {
     }
 
     private List<SavepointLocation> listSavepoints(StoredErasure erasure) {
-        return context.state.getSavepoints().listErasedLocations(erasure.jobName(), context.state::findJob);
+        SavepointRegistry registry = context.state.getSavepoints();
+        return Stream.concat(
+                        registry.listErasedLocations(erasure.jobName(), context.state::findJob).stream(),
+                        registry.listSharedLocations(erasure.jobName(), context.state::findJob).stream())
+                .toList();
     }
 
     private static boolean containsSavepoint(List<SavepointLocation> savepoints, SavepointLocation savepoint) {

@@ -70,6 +70,7 @@ public final class ErasureScopes {
                         .toList(),
                 state.listUnrecordedJobIds(),
                 job != null && !job.pins().isEmpty(),
-                state.getSavepoints().links());
+                state.getSavepoints().links(),
+ state.getSavepoints().listSharedLocations(jobName, state::findJob));
     }
 }
