@@ -2,7 +2,8 @@
 """Checks which savepoints an erasure changes among jobs that share names and instances. "ledger" writes "monday", is deleted, and is restored
 as "ledger-eu". --case=unrelated: a new "ledger" writes a savepoint and is restored from it. --case=split: "ledger" is restored from "monday"
 too. --case=shadow: "ledger" stays, writes "tuesday", and imports an export without job_instance_id (with it under --control).
---case=promoted: "ledger" stays, writes "tuesday", and is replaced from a savepoint of "ledger-eu" (from "tuesday" under --control)."""
+--case=promoted: "ledger" stays, writes "tuesday", and is replaced from a savepoint of "ledger-eu" (from "tuesday" under --control).
+--case=sibling: "ledger" stays, and writes "tuesday", from which "ledger-test" is restored and then deleted (kept under --control)."""
 import json
 
 from deployment import Deployment
@@ -41,6 +42,12 @@ def run_scenario(environment):
         promoted = environment.directory / "promoted"
         deployment.run_command("savepoint create", "--job", "ledger-eu", promoted)
         deployment.run_command("savepoint restore", *class_path, "--replace", "--repeat-output", tuesday if IS_CONTROL else promoted)
+    elif case == "sibling":
+        test_settings = {"worker.job-name": "ledger-test", "worker.job-arguments": deployment.format_arguments("events", "other-results")}
+        test_file = deployment.write_configuration(deployment.directory / "test.properties", test_settings)
+        deployment.run_command("savepoint restore", *class_path, tuesday, configuration_file=test_file)
+        if not IS_CONTROL:
+            deployment.run_command("cluster delete-job", "--job", "ledger-test")
     elif case == "shadow":
         header, *lines = deployment.run_command("state export", *class_path).stdout.splitlines()
         fields = {name: value for name, value in json.loads(header).items() if IS_CONTROL or name != "job_instance_id"}

@@ -98,7 +98,8 @@ final class ErasureProgressTest {
         var restored = new SavepointLocation(jobName, "host", "/restored", "deleted", new CheckpointId(1, 2));
         registerSavepoint(shared, true);
         registerSavepoint(restored, true);
-        assertThat(cluster.runImport("other", IMPORT_PLAN, new long[4]).status()).isEqualTo(EditStatus.FINISHED);
+        assertThat(cluster.runImport("other", IMPORT_PLAN, new long[4]).status())
+                .isEqualTo(EditStatus.FINISHED);
         addErasure("erasure", 1);
         cluster.runUntil(() -> listErasures().get(0).purgeEpochMillis() != null, 5000);
 

@@ -97,8 +97,8 @@ final class ScriptedCluster {
             runForMillis(100);
             var grant = directives.get(directives.size() - 1).grant();
             if (grant != null) {
-                request =
-                        new EditRequest(jobName, 1, plan, grant.jobId(), grant.attempt(), null, keyGroupWatermarks, null);
+                request = new EditRequest(
+                        jobName, 1, plan, grant.jobId(), grant.attempt(), null, keyGroupWatermarks, null);
             }
         }
         return directives.get(directives.size() - 1);

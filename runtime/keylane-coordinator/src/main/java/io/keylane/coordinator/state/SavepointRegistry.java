@@ -2,6 +2,7 @@ package io.keylane.coordinator.state;
 
 import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.protocol.CheckpointId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 public record SavepointRegistry(long revision, List<SavepointLocation> locations, List<InstanceLink> links) {
     static final SavepointRegistry EMPTY = new SavepointRegistry(0, List.of(), List.of());
 
+    /** Omits the host, since machines can share a directory. */
+    private record SavepointIdentity(String path, String jobInstanceId, CheckpointId checkpoint) {
+        SavepointIdentity(SavepointLocation location) {
+            this(location.path(), location.jobInstanceId(), location.checkpoint());
+        }
+    }
+
     /** Selects those links of the name of an existing job that belong to it. */
     private interface LinkSelector {
         List<InstanceLink> selectLinks(JobRecord job, List<InstanceLink> namedLinks);
@@ -41,7 +49,7 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
         return collectJobNames(jobName, listFormerLinks(jobName, jobFinder, SavepointRegistry::selectOwnLinks));
     }
 
-    /** Returns the locations of all {@link #listLinkedJobNames linked jobs}, without those of a later job that has taken one's name. */
+    /** Returns the locations of all {@link #listLinkedJobNames linked jobs}, without those of another existing job, which may have taken one's name. */
     public List<SavepointLocation> listErasedLocations(
             String jobName, Function<String, @Nullable JobRecord> jobFinder) {
         return listLinkedLocations(jobName, jobFinder, SavepointRegistry::selectOwnLinks);
@@ -49,9 +57,10 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
 
     /**
      * Returns the further locations that may be those of a linked job, although another existing job may need them for a rollback: that
-     * one has their job's name, and is not known to have replaced their instance. An erasure changes them only on request.
+     * one lists them too, and is not known to have replaced their instance. An erasure changes them only on request.
      */
-    public List<SavepointLocation> listSharedLocations(String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+    public List<SavepointLocation> listSharedLocations(
+            String jobName, Function<String, @Nullable JobRecord> jobFinder) {
         Set<SavepointLocation> erasedLocations = Set.copyOf(listErasedLocations(jobName, jobFinder));
         return listLinkedLocations(jobName, jobFinder, SavepointRegistry::selectReplacedLinks).stream()
                 .filter(location -> !erasedLocations.contains(location))
@@ -63,11 +72,16 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
         JobRecord job = jobFinder.apply(jobName);
         Set<InstanceLink> formerLinks = listFormerLinks(jobName, jobFinder, ownLinkSelector);
         Set<String> jobNames = collectJobNames(jobName, formerLinks);
+        // A deleted job also has an entry for each savepoint of an existing job that it has restored.
+        Set<SavepointIdentity> otherJobSavepoints = locations.stream()
+                .filter(location -> !formerLinks.contains(createLink(location)))
+                .map(SavepointIdentity::new)
+                .collect(Collectors.toSet());
         return concatDistinct(
                 listLocations(jobName, job == null ? null : job.instanceId()),
                 locations.stream()
-                        .filter(location ->
-                                jobNames.contains(location.job()) && formerLinks.contains(createLink(location)))
+                        .filter(location -> jobNames.contains(location.job())
+                                && !otherJobSavepoints.contains(new SavepointIdentity(location)))
                         .toList());
     }
 
@@ -88,7 +102,8 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
     }
 
     /** Returns all links but those that belong to another existing job than {@code jobName}. */
-    private Set<InstanceLink> listFormerLinks(String jobName, Function<String, @Nullable JobRecord> jobFinder, LinkSelector ownLinkSelector) {
+    private Set<InstanceLink> listFormerLinks(
+            String jobName, Function<String, @Nullable JobRecord> jobFinder, LinkSelector ownLinkSelector) {
         Set<InstanceLink> formerLinks = new LinkedHashSet<>(concatDistinct(links, createLinks(locations)));
         formerLinks.stream().collect(Collectors.groupingBy(InstanceLink::job)).forEach((name, namedLinks) -> {
             JobRecord job = name.equals(jobName) ? null : jobFinder.apply(name);
@@ -141,11 +156,13 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
 
     /** If a release before 0.5.0 has imported {@code replaced}, this also records that it may have replaced each instance of its name. */
     SavepointRegistry addReplacedJob(JobRecord replaced) {
-        List<InstanceLink> addedLinks = new ArrayList<>(List.of(new InstanceLink(replaced.name(), replaced.instanceId(), null)));
+        List<InstanceLink> addedLinks =
+                new ArrayList<>(List.of(new InstanceLink(replaced.name(), replaced.instanceId(), null)));
         if (hasUnrecordedOrigin(replaced, links)) {
             concatDistinct(links, createLinks(locations)).stream()
                     .filter(link -> link.job().equals(replaced.name()))
-                    .forEach(link -> addedLinks.add(new InstanceLink(replaced.name(), replaced.instanceId(), null, link.instanceId())));
+                    .forEach(link -> addedLinks.add(
+                            new InstanceLink(replaced.name(), replaced.instanceId(), null, link.instanceId())));
         }
         return new SavepointRegistry(revision, locations, concatDistinct(links, addedLinks));
     }

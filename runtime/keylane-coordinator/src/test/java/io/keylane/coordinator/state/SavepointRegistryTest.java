@@ -116,6 +116,25 @@ final class SavepointRegistryTest {
         assertThat(listErasedLocations("first")).containsExactly(monday);
     }
 
+    /** The deleted job has restored a savepoint of "first", and one of an unrelated job. */
+    @Test
+    void listsNoSavepointOfExistingJobThatDeletedShadowHasRestored() {
+        createJob("first", "a");
+        createJob("unrelated", "b");
+        registerSavepoint(monday);
+        registerSavepoint(createLocation("unrelated", "/other", "b"));
+        registerSavepoint(createLocation("deleted", "/monday", "a"));
+        registerSavepoint(createLocation("deleted", "/other", "b"));
+        importJob("second", "shadow", "a");
+
+        assertThat(listErasedLocations("second")).isEmpty();
+        assertThat(listSharedLocations("second")).isEmpty();
+        assertThat(listErasedLocations("first"))
+                .extracting(SavepointLocation::path)
+                .containsOnly("/monday");
+        assertThat(listSharedLocations("first")).isEmpty();
+    }
+
     @Test
     void sharesSavepointOfDeletedJobWithLaterJobThatContinuesItUnderItsName() {
         createJob("first", "a");

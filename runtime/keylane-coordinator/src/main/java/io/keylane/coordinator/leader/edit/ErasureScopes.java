@@ -71,6 +71,6 @@ public final class ErasureScopes {
                 state.listUnrecordedJobIds(),
                 job != null && !job.pins().isEmpty(),
                 state.getSavepoints().links(),
- state.getSavepoints().listSharedLocations(jobName, state::findJob));
+                state.getSavepoints().listSharedLocations(jobName, state::findJob));
     }
 }
