@@ -64,6 +64,10 @@ final class CustomJobCluster implements Job {
     final List<MeterRegistry> storageMeters = new ArrayList<>();
     final List<String> refusals = new ArrayList<>();
     boolean hasSink = true;
+
+    /** Whether each input record also goes directly to the sink. */
+    boolean copiesInputToSink;
+
     int tasksPerWorker = 2;
 
     /** A second source without event time, whose own operator runs the same function. */
@@ -177,6 +181,9 @@ final class CustomJobCluster implements Job {
             results = results.map(text -> new Event("all", 0, text))
                     .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
                     .process("chained-" + name, chainedFunction);
+        }
+        if (copiesInputToSink) {
+            results = results.union(events.map(event -> "copy of " + event.text()));
         }
         if (hasSink) {
             results.writeTo(new EncodingSink<String>(destination, (text, writer) -> writer.writeUtf8(text)));

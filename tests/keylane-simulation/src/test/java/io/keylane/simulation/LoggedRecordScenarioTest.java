@@ -18,6 +18,7 @@ import io.keylane.api.state.ValueState;
 import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.engine.replay.LoggedRecord;
 import io.keylane.engine.replay.UnappliedRecordReader;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
@@ -36,6 +37,7 @@ import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.testsupport.KnownIssue;
+import io.keylane.transfer.edit.LoggedEffects;
 import io.keylane.transfer.editor.StateEditor;
 import io.keylane.transfer.editor.ToolReaders;
 import java.time.Duration;
@@ -51,6 +53,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that fail their operator after a checkpoint has covered their offsets. */
@@ -81,6 +84,11 @@ class LoggedRecordScenarioTest {
             };
         }
     }
+
+    private enum SecondEffect {
+ LOCAL_KEY,
+ SINK
+ }
 
     private boolean isPoisonFailing = true;
 
@@ -129,7 +137,7 @@ class LoggedRecordScenarioTest {
         cluster.chainedFunction = null;
         cluster.startWorker("worker-0", SETTINGS);
         cluster.runUntil(() -> cluster.getJobRecord().attempt().number() > attempt);
-        CompletableFuture<SkippedRecord> response = cluster.getLeader().skipRecord(null, "input", 0, 2);
+        CompletableFuture<SkippedRecord> response = skipLoggedRecord(2);
         cluster.simulation.runFor(Duration.ofSeconds(20));
 
         assertThat(response).isCompleted();
@@ -212,7 +220,7 @@ class LoggedRecordScenarioTest {
     }
 
     private void skipPoisonRecord() {
-        CompletableFuture<SkippedRecord> response = cluster.getLeader().skipRecord(null, "input", 0, 2);
+        CompletableFuture<SkippedRecord> response = skipLoggedRecord(2);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(response).isCompleted();
@@ -229,7 +237,7 @@ class LoggedRecordScenarioTest {
     void skipsAndCountsLoggedRecord() {
         logPoisonRecord();
 
-        CompletableFuture<SkippedRecord> response = cluster.getLeader().skipRecord(null, "input", 0, 2);
+        CompletableFuture<SkippedRecord> response = skipLoggedRecord(2);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(response).isCompleted();
@@ -254,7 +262,7 @@ class LoggedRecordScenarioTest {
         logPoisonRecord();
         cluster.runUntil(() -> cluster.getJobRecord().isReplayBlocked());
         crashWorkers();
-        assertThat(skipRecord(2, "")).isCompleted();
+        assertThat(skipLoggedRecord(2)).isCompleted();
         SimulatedNode tool = cluster.startReplayTool(SETTINGS, "other-version");
         cluster.simulation.runFor(Duration.ofSeconds(5));
         assertThat(cluster.refusals).singleElement().asString().contains("differ from those of its last workers");
@@ -396,28 +404,74 @@ class LoggedRecordScenarioTest {
         assertThat(cluster.countCommittedRecords()).isEqualTo(3);
     }
 
-    @KnownIssue(
-            "known4-16: a worker publishes its effect of a record before another worker shows that the record fails.")
+    @ParameterizedTest
+    @EnumSource(SecondEffect.class)
+    void refusesSkipOfRecordWithCommittedEffect(SecondEffect effect) {
+        logPoisonRecordWithCopy(effect);
+
+        assertThat(getOutput()).contains("copy of poison");
+        assertThatThrownBy(skipRecord(2, "")::join).hasMessageContaining("may have committed an effect");
+        assertThatThrownBy(() -> skipLoggedRecord(2)).hasMessageContaining("has committed 1 of its 2 effects");
+        assertThat(cluster.getJobRecord().skippedRecords()).isEmpty();
+
+        isPoisonFailing = false;
+        cluster.runUntil(() -> getOutput().anyMatch("poison"::equals));
+        assertThat(getOutput()).containsOnlyOnce("poison", "copy of poison");
+    }
+
     @Test
-    void failsToRemoveCommittedEffectOfSkippedRecord() {
-        String localKey = streamKeys(false).findFirst().orElseThrow();
-        cluster.simulation.runFor(Duration.ofSeconds(2));
-        cluster.inputFunction = (event, output) -> {
+    void skipsOnlyUnappliedEffectOnRequest() {
+        logPoisonRecordWithCopy(SecondEffect.LOCAL_KEY);
+
+        cluster.runUntil(cluster.getLeader().skipRecord(null, "input", 0, 2, "", true)::isDone);
+        cluster.input.appendRecord(0, new Event(key, 0, "after"));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(getOutput()).containsOnlyOnce("copy of poison", "after").doesNotContain("poison");
+    }
+
+    @Test
+    void skipsAllEffectsOfRecordWhileLogHasAll() {
+        restartWithCopies(() -> cluster.inputFunction = (event, output) -> {
             output.emit(event);
-            output.emit(new Event(localKey, 0, "copy of " + event.text()));
-        };
+            output.emit(new Event(event.key(), 0, "copy of " + event.text()));
+        });
+        cluster.input.appendRecord(0, new Event(key, 0, "poison"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(skipLoggedRecord(2)).isCompleted();
+        cluster.input.appendRecord(0, new Event(key, 0, "after"));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(getOutput()).containsExactlyInAnyOrder("first", "before", "copy of before", "after", "copy of after");
+    }
+
+    private void logPoisonRecordWithCopy(SecondEffect effect) {
+        restartWithCopies(() -> {
+            if (effect == SecondEffect.SINK) {
+                cluster.copiesInputToSink = true;
+                return;
+            }
+            cluster.inputFunction = (event, output) -> {
+                output.emit(event);
+                output.emit(new Event(streamKeys(false).findFirst().orElseThrow(), 0, "copy of " + event.text()));
+            };
+        });
+        cluster.input.appendRecord(0, new Event(key, 0, "poison"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.countCommittedRecords()).isEqualTo(3);
+    }
+
+    /** Ends with a committed record at offset 1, so that the next epochs are not aligned. */
+    private void restartWithCopies(Runnable changeJob) {
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        changeJob.run();
         crashWorkers();
         WORKER_NAMES.forEach(name -> cluster.startWorker(name, SETTINGS));
         cluster.simulation.runFor(Duration.ofSeconds(10));
+        key = findRemoteKey();
         cluster.input.appendRecord(0, new Event(key, 0, "before"));
         cluster.commitInput();
-        cluster.input.appendRecord(0, new Event(key, 0, "poison"));
-        cluster.simulation.runFor(Duration.ofSeconds(20));
-        assertThat(skipRecord(2, "")).isCompleted();
-        cluster.simulation.runFor(Duration.ofSeconds(5));
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(getOutput()).doesNotContain("copy of poison"));
     }
 
     @Test
@@ -430,6 +484,16 @@ class LoggedRecordScenarioTest {
         assertThat(state.appliedOffsets()).containsExactly(new AppliedOffset("input", 0, 1));
         assertThat(lookUpKey(streamKeys(false).findFirst().orElseThrow()).join().appliedOffsets())
                 .isEmpty();
+    }
+
+    @KnownIssue("known4-16: a lookup lacks the records that its elastic checkpoint has only logged, and lists applied_offsets instead.")
+    @Test
+    void failsToLookUpEffectOfLoggedRecord() {
+        crashWithLoggedRecord();
+
+        String text = Serializers.STRING.fromBytes(lookUpKey(key).join().findValue(0));
+
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(text).isEqualTo("logged"));
     }
 
     @Test
@@ -524,24 +588,39 @@ class LoggedRecordScenarioTest {
 
     private CompletableFuture<SkippedRecord> skipRecord(long offset, String logVersion) {
         CompletableFuture<SkippedRecord> response =
-                cluster.getLeader().skipRecord(null, "input", 0, offset, logVersion);
+                cluster.getLeader().skipRecord(null, "input", 0, offset, logVersion, false);
         cluster.runUntil(response::isDone);
         return response;
     }
 
-    private List<Long> listUnappliedOffsets() {
+    /** Takes the steps of {@code keylane skip}. */
+    private CompletableFuture<SkippedRecord> skipLoggedRecord(long offset) {
         PinnedCheckpoint checkpoint = cluster.getLeader().describeCheckpoint(null);
+        LoggedEffects.countEffects(listUnappliedRecords(checkpoint).stream()
+                        .filter(record -> record.offset() == offset)
+                        .toList())
+                .checkAllUnapplied(new SkippedRecord("input", 0, offset, 0));
+        return skipRecord(offset, checkpoint.replay().computeVersion());
+    }
+
+    private List<Long> listUnappliedOffsets() {
+        return listUnappliedRecords(cluster.getLeader().describeCheckpoint(null)).stream()
+                .map(LoggedRecord::offset)
+                .toList();
+    }
+
+    private List<LoggedRecord> listUnappliedRecords(PinnedCheckpoint checkpoint) {
         SimulatedNode node = cluster.simulation.startNode("log-reader");
-        List<Long> offsets = new ArrayList<>();
+        List<LoggedRecord> records = new ArrayList<>();
         CompletableFuture<?> result = CompletableFuture.completedFuture(ToolReaders.openLogReader(node, checkpoint))
                 .thenComposeAsync(
                         reader -> UnappliedRecordReader.readRecords(
-                                checkpoint.replay(), reader, record -> offsets.add(record.offset())),
+                                checkpoint.replay(), reader, records::add),
                         node.getMainLoop());
         cluster.runUntil(result::isDone);
         node.crash();
         assertThat(result).isCompleted();
-        return offsets;
+        return records;
     }
 
     private Stream<String> getOutput() {

@@ -309,20 +309,22 @@ public final class Leader implements MessageHandler {
 
     public CompletableFuture<SkippedRecord> skipRecord(
             @Nullable String jobName, String source, int partition, long offset) {
-        return skipRecord(jobName, source, partition, offset, "");
+        return skipRecord(jobName, source, partition, offset, "", false);
     }
 
     /**
      * Makes the job skip one source record, and restarts it if it runs or has failed.
      *
      * @param logVersion the {@link io.keylane.protocol.LogReplay#computeVersion} at which the caller has found the record unapplied in the
-     *     exchange log, which coordinators may not read; or empty
+     *     exchange log, which coordinators may not read; or empty. The caller must also have found all of its effects there, unless
+     *     {@code keepsCommittedEffects}
+     * @param keepsCommittedEffects whether the caller accepts that a logged record keeps the effects that are committed
      */
     public CompletableFuture<SkippedRecord> skipRecord(
-            @Nullable String jobName, String source, int partition, long offset, String logVersion) {
+            @Nullable String jobName, String source, int partition, long offset, String logVersion, boolean keepsCommittedEffects) {
         JobController controller = controllers.requireController(jobName);
         CompletableFuture<SkippedRecord> response = controller.skips.addRequest(
-                new SkippedRecord(source, partition, offset, context.environment.getEpochMillis()), logVersion);
+                new SkippedRecord(source, partition, offset, context.environment.getEpochMillis()), logVersion, keepsCommittedEffects);
         controller.update();
         return response;
     }

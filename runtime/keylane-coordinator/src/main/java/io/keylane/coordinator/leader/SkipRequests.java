@@ -27,7 +27,7 @@ final class SkipRequests {
     private static final Duration REPEATED_FAILURE_TIMEOUT = Duration.ofSeconds(5);
 
     private record Request(
-            SkippedRecord record, String logVersion, long startNanos, CompletableFuture<SkippedRecord> response) {}
+            SkippedRecord record, String logVersion, boolean keepsCommittedEffects, long startNanos, CompletableFuture<SkippedRecord> response) {}
 
     private final LeaderContext context;
     private final List<Request> requests = new ArrayList<>();
@@ -36,9 +36,9 @@ final class SkipRequests {
         this.context = context;
     }
 
-    /** See {@link Leader#skipRecord(String, String, int, long, String)} for {@code logVersion}. */
-    CompletableFuture<SkippedRecord> addRequest(SkippedRecord record, String logVersion) {
-        var request = new Request(record, logVersion, context.clock.getNanos(), new CompletableFuture<>());
+    /** See {@link Leader#skipRecord(String, String, int, long, String, boolean)} for the parameters. */
+    CompletableFuture<SkippedRecord> addRequest(SkippedRecord record, String logVersion, boolean keepsCommittedEffects) {
+        var request = new Request(record, logVersion, keepsCommittedEffects, context.clock.getNanos(), new CompletableFuture<>());
         requests.add(request);
         return request.response();
     }
@@ -83,7 +83,10 @@ final class SkipRequests {
                             .collect(
                                     Collectors.groupingBy(SourcePosition::source, TreeMap::new, Collectors.counting()));
         } else if (position != null && record.isCoveredBy(position) && !isUnapplied(job, request)) {
-            return "the job has processed that partition "
+            return hasFailedInLog(job, record)
+                    ? "an elastic checkpoint has logged it, and may have committed an effect on another key or a sink. Run 'keylane skip',"
+                            + " which reads the log; with --keep-committed-effects, it skips only the unapplied effects"
+                    : "the job has processed that partition "
                     + (position.hasEnded() ? "to its end" : "up to offset=" + position.offset());
         }
         return job.skippedRecords().size() < MAX_SKIPPED_COUNT
@@ -98,12 +101,15 @@ final class SkipRequests {
 
     /** A record may wait in the exchange log or in an ordering, although the checkpoint covers its offset. */
     private static boolean isUnapplied(JobRecord job, Request request) {
-        if (hasFailedAfterOrdering(job, request.record()) || isInCurrentLog(job, request)) {
-            return true;
-        }
-        // The last failure outlives its attempt, but a halted attempt has committed nothing since.
+        return hasFailedAfterOrdering(job, request.record())
+                || isInCurrentLog(job, request)
+                || (request.keepsCommittedEffects() && hasFailedInLog(job, request.record()));
+    }
+
+    /** The last failure outlives its attempt, but a halted attempt has committed nothing since. It concerns only one effect of the record. */
+    private static boolean hasFailedInLog(JobRecord job, SkippedRecord record) {
         return job.recoveryPoint().findPendingReplay() != null
-                && findFailureOf(job, request.record()) != null
+                && findFailureOf(job, record) != null
                 && !job.lifecycle().isActive();
     }
 
@@ -133,7 +139,7 @@ final class SkipRequests {
         if (mayHavePassedOrderedRecord(job, request)) {
             return !context.clock.hasElapsed(request.startNanos(), REPEATED_FAILURE_TIMEOUT);
         }
-        return request.logVersion().isEmpty()
+        return !isInCurrentLog(job, request)
                 && job.lifecycle().isActive()
                 && job.isReplaying()
                 && findFailureOf(job, request.record()) != null

@@ -165,10 +165,11 @@ final class LogCursor {
     }
 
     private void decodeEpoch(StorageMessage.Outbox outbox) {
-        for (ExchangeLog.LoggedChunk chunk : ExchangeLog.readChunks(OutboxCodec.decodeExchangeLog(outbox.bytes()))) {
+        ExchangeLog.LoggedEpoch epoch = ExchangeLog.readEpoch(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
+        for (ExchangeLog.LoggedChunk chunk : epoch.chunks()) {
             long cursor = vector.workers().get(chunk.receiverIndex()).getCursor(senderIndex);
             if (outbox.epoch() > cursor && chunk.flowIndex() % flowCount == flowIndex) {
-                for (LoggedRecord record : LoggedRecord.splitChunk(chunk.records(), chunk.flowIndex())) {
+                for (LoggedRecord record : epoch.splitChunk(chunk)) {
                     long position = decodedCount++;
                     Long deferredPosition = deferredPositions.get(record.keyHash());
                     if (deferredPosition == null

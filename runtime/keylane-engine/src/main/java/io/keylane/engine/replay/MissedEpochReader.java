@@ -44,27 +44,28 @@ public final class MissedEpochReader implements LoggedEpochs {
         int[] shards = vector.logShards().get(senderIndex);
         unfinishedLogCount = shards.length;
         for (int shard : shards) {
-            readLog(shard, afterEpoch, onFinished);
+            readLog(senderIndex, shard, afterEpoch, onFinished);
         }
     }
 
-    private void readLog(int shard, long afterEpoch, Consumer<Map<Long, List<RecordChunk>>> onFinished) {
+    private void readLog(int senderIndex, int shard, long afterEpoch, Consumer<Map<Long, List<RecordChunk>>> onFinished) {
         CheckpointId last = assignment.getShardParent(shard);
         reader.readOutboxes(shard, afterEpoch, last, page -> {
-            page.outboxes().forEach(this::addEpoch);
+            page.outboxes().forEach(outbox -> addEpoch(senderIndex, outbox));
             if (page.throughEpoch() < last.epoch()) {
-                readLog(shard, page.throughEpoch(), onFinished);
+                readLog(senderIndex, shard, page.throughEpoch(), onFinished);
             } else if (--unfinishedLogCount == 0) {
                 onFinished.accept(chunksByEpoch);
             }
         });
     }
 
-    private void addEpoch(StorageMessage.Outbox outbox) {
+    private void addEpoch(int senderIndex, StorageMessage.Outbox outbox) {
         int[] owners = assignment.keyGroupOwners();
-        for (ExchangeLog.LoggedChunk chunk : ExchangeLog.readChunks(OutboxCodec.decodeExchangeLog(outbox.bytes()))) {
+        ExchangeLog.LoggedEpoch epoch = ExchangeLog.readEpoch(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
+        for (ExchangeLog.LoggedChunk chunk : epoch.chunks()) {
             if (chunk.receiverIndex() == receiverIndex) {
-                List<LoggedRecord> records = LoggedRecord.splitChunk(chunk.records(), chunk.flowIndex());
+                List<LoggedRecord> records = epoch.splitChunk(chunk);
                 int task = owners[records.get(0).keyHash() % owners.length];
                 chunksByEpoch
                         .computeIfAbsent(outbox.epoch(), unused -> new ArrayList<>())

@@ -38,6 +38,7 @@ final class Pipeline {
     private final RecordRouter router;
     private final OutboxTarget outboxTarget;
     private final OperatorWatermarks watermarks;
+    private final TaskListener listener;
     private final StepFailures failures;
     private final Map<ConsumerKey, Consumer<Object>> consumersByKey = new HashMap<>();
     private final Map<Integer, RecordRouter.Route> routesByNodeIndex = new HashMap<>();
@@ -52,7 +53,8 @@ final class Pipeline {
             OutboxTarget outboxTarget,
             OperatorWatermarks watermarks,
             RecordCounter counter,
-            OutputBufferBudget outputBuffers) {
+            OutputBufferBudget outputBuffers,
+            TaskListener listener) {
         this.graph = graph;
         this.catalog = catalog;
         this.storedLocations = storedLocations;
@@ -61,6 +63,7 @@ final class Pipeline {
         this.router = router;
         this.outboxTarget = outboxTarget;
         this.watermarks = watermarks;
+        this.listener = listener;
         failures = new StepFailures(
                 graph, sources, outboxTarget, counter, outputBuffers, node -> createOutput(node, DeadLetterScope.NONE));
     }
@@ -161,16 +164,13 @@ final class Pipeline {
         if (operation instanceof Operation.Process) {
             RecordRouter.Route route = getRoute(node);
             boolean hasDeadLetters = scope.coversStep(graph, node);
-            return failures.guardStep(
-                    node,
-                    scope,
-                    record -> outboxTarget.addRoutedRecord(router.routeRecord(
-                            route,
-                            record,
-                            hasDeadLetters,
-                            sources.getEpoch(),
-                            sources.getCurrentPartition(),
-                            sources.getCurrentOffset())));
+            return failures.guardStep(node, scope, record -> {
+                int partition = sources.getCurrentPartition();
+                long offset = sources.getCurrentOffset();
+                int byteCount = router.routeRecord(route, record, hasDeadLetters, sources.getEpoch(), partition, offset);
+                listener.countSourceEffect(partition, offset);
+                outboxTarget.addRoutedRecord(byteCount);
+            });
         }
         Output<Object> output = createOutput(node, scope);
         if (operation instanceof Operation.FlatMap) {
@@ -198,7 +198,12 @@ final class Pipeline {
 
     private Consumer<Object> createOutboxConsumer(
             GraphNode node, DeadLetterScope scope, BiConsumer<Object, ByteWriter> encoder) {
-        return failures.guardStep(node, scope, record -> outboxTarget.writeRecord(encoder, record));
+        return failures.guardStep(node, scope, record -> {
+            outboxTarget.writeRecord(encoder, record);
+            if (fragment == null && outboxTarget.findInvocation() == null) {
+                listener.countSourceEffect(sources.getCurrentPartition(), sources.getCurrentOffset());
+            }
+        });
     }
 
     /** {@code defaultSideConsumer} receives the side outputs that the graph does not use. */

@@ -88,7 +88,8 @@ final class RecordInput {
                 outboxTarget,
                 state.watermarks,
                 state.counter,
-                environment.effectBudget().getOutputBufferBudget());
+                environment.effectBudget().getOutputBufferBudget(),
+                context.listener());
     }
 
     void connectGraph() {

@@ -18,6 +18,9 @@ public interface TaskListener {
     void emitOutput(
             long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch);
 
+    /** Reports that the running source record has sent a record to a keyed operator of any task, or directly to a sink. */
+    default void countSourceEffect(int encodedPartition, long offset) {}
+
     /** Reports that the task has finished {@code byteCount} further {@link PendingBytes} of one flow from one worker. */
     void returnInputCredit(int flowIndex, int senderIndex, long byteCount);
 

@@ -47,6 +47,13 @@ final class TaskEventRelay implements TaskListener {
     }
 
     @Override
+    public void countSourceEffect(int encodedPartition, long offset) {
+        if (log != null) {
+            log.countEffect(encodedPartition, offset);
+        }
+    }
+
+    @Override
     public void returnInputCredit(int flowIndex, int senderIndex, long byteCount) {
         executeUnlessClosed(() -> getExchange().returnInputCredit(localIndex, flowIndex, senderIndex, byteCount));
     }

@@ -163,6 +163,20 @@ public final class JobModel {
         });
     }
 
+    /** Requires that the source record of {@code logged} goes to {@code effectCount} operators. */
+    public void checkEffectCount(KeyedOffset logged, long effectCount) {
+        InputRecord record = input.findRecord(logged.partition(), logged.offset())
+                .orElseThrow(() -> new PromiseViolation(P2, "%s is logged, but is not in the input", logged));
+        long expectedCount = program.operators().stream()
+                        .filter(operator -> program.selectKey(operator, record).isPresent())
+                        .count()
+                + (program.features().window() == null ? 0 : 1);
+        if (effectCount != expectedCount) {
+            throw new PromiseViolation(
+                    P2, "%s is logged with effectCount=%d, expected %d", logged, effectCount, expectedCount);
+        }
+    }
+
     /** Requires that {@code state} has the effects of exactly the key's records before {@code appliedOffsets}, which are by partition. */
     public void checkAppliedOffsets(ShardState state, String key, Map<Integer, Long> appliedOffsets) {
         List<KeyedOffset> expected = new ArrayList<>();

@@ -10,13 +10,14 @@ import io.keylane.protocol.format.KeyGroups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.ObjLongConsumer;
 
 /** Decodes the staged exchange logs of a job with one source. It shares no code with the replay, which it checks. */
 final class ExchangeLogModel {
     private ExchangeLogModel() {}
 
-    /** {@code getLog} receives a shard and a committed epoch. */
-    static List<KeyedOffset> listUnappliedRecords(LogReplay replay, BiFunction<Integer, Long, byte[]> getLog) {
+    /** {@code getLog} receives a shard and a committed epoch, and {@code checkEffectCount} each record after the cursors with its logged count. */
+    static List<KeyedOffset> listUnappliedRecords(LogReplay replay, BiFunction<Integer, Long, byte[]> getLog, ObjLongConsumer<KeyedOffset> checkEffectCount) {
         EpochVector vector = replay.vector();
         List<KeyedOffset> unapplied = new ArrayList<>();
         int logIndex = 0;
@@ -24,12 +25,22 @@ final class ExchangeLogModel {
             for (int shard : vector.logShards().get(sender)) {
                 List<KeyedOffset> records = new ArrayList<>();
                 for (long epoch = vector.getLowestCursor(sender) + 1; epoch <= vector.getWorkerEpoch(sender); epoch++) {
+                    List<KeyedOffset> epochRecords = new ArrayList<>();
+                    byte[] effectCounts = new byte[0];
                     for (ByteReader log = new ByteReader(getLog.apply(shard, epoch)); log.getRemainingBytes() > 0; ) {
-                        long cursor = vector.workers().get(log.readVarInt()).getCursor(sender);
+                        int receiver = log.readVarInt();
                         log.readVarInt();
                         byte[] chunk = log.readSizedBytes();
-                        records.addAll(epoch > cursor ? decodeChunk(chunk) : List.of());
+                        if (receiver == sender) {
+                            effectCounts = chunk;
+                        } else if (epoch > vector.workers().get(receiver).getCursor(sender)) {
+                            epochRecords.addAll(decodeChunk(chunk));
+                        }
                     }
+                    for (KeyedOffset record : epochRecords) {
+                        checkEffectCount.accept(record, findEffectCount(effectCounts, record));
+                    }
+                    records.addAll(epochRecords);
                 }
                 for (int position = 0; position < records.size(); position++) {
                     if (position
@@ -42,6 +53,18 @@ final class ExchangeLogModel {
             }
         }
         return unapplied;
+    }
+
+    private static long findEffectCount(byte[] effectCounts, KeyedOffset record) {
+        long effectCount = 1;
+        for (ByteReader reader = new ByteReader(effectCounts); reader.getRemainingBytes() > 0; ) {
+            boolean isInPartition = reader.readVarInt() == record.partition();
+            long distance = record.offset() - reader.readVarLong();
+            boolean isInRange = distance <= reader.readVarLong() && distance >= 0;
+            long rangeCount = reader.readVarLong();
+            effectCount = isInPartition && isInRange ? rangeCount : effectCount;
+        }
+        return effectCount;
     }
 
     private static long findFirstUnappliedPosition(LogReplay replay, int logIndex, String key) {

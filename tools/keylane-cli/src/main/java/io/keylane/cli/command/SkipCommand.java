@@ -1,10 +1,13 @@
 package io.keylane.cli.command;
 
+import io.keylane.engine.keyed.RecordLocation;
+import io.keylane.transfer.edit.LoggedEffects;
 import io.keylane.transfer.edit.RecordSkipper;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "skip", description = "Makes the job skip one source record, and resumes it if it has failed.")
@@ -21,14 +24,19 @@ public final class SkipCommand implements Callable<Integer> {
     @Parameters(index = "2", paramLabel = "OFFSET", description = "For a file, the line number.")
     long offset;
 
+    @Option(
+            names = "--keep-committed-effects",
+            description = "If an elastic checkpoint has committed some effects of the record, skips only the others.")
+    boolean keepsCommittedEffects;
+
     @Override
     public Integer call() throws IOException {
         target.runOperation(client -> {
-            RecordSkipper.Result result = RecordSkipper.skipRecord(client, source, partition, offset);
+            RecordSkipper.Result result = RecordSkipper.skipRecord(client, new RecordLocation(source, partition, offset), keepsCommittedEffects);
             System.out.printf("The job skips %s.%n", result.record().describeLocation());
-            if (result.isLogged()) {
-                System.out.println(
-                        "A checkpoint has logged it. If it has also gone to another key or directly to a sink, that effect may be committed.");
+            LoggedEffects effects = result.effects();
+            if (effects != null && effects.mayHaveCommittedEffect()) {
+                System.out.printf("Its committed effects stay: %s.%n", effects.describeCommittedEffects());
             }
         });
         return 0;

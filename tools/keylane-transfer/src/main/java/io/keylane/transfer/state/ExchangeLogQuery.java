@@ -16,6 +16,7 @@ import io.keylane.transfer.session.ToolSession;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,15 +39,22 @@ public final class ExchangeLogQuery {
         this.checkpoint = checkpoint;
     }
 
-    /** Returns false also if the log cannot tell the job's sources apart. */
-    public boolean hasRecordFrom(RecordLocation location) throws IOException {
+    /** Returns the unapplied records that derive from {@code location}, or none if the log cannot tell the job's sources apart. */
+    public List<LoggedRecord> listRecordsFrom(RecordLocation location) throws IOException {
         List<String> storedNames = checkpoint.positions().stream()
                 .map(SourcePosition::source)
                 .distinct()
                 .toList();
         List<String> sourceNames = listSourceNames(storedNames.size() == 1 ? storedNames : List.of());
-        return !sourceNames.isEmpty()
-                && hasRecord(record -> record.getLocation(sourceNames).equals(location));
+        List<LoggedRecord> records = new ArrayList<>();
+        if (!sourceNames.isEmpty()) {
+            readRecords(record -> {
+                if (record.getLocation(sourceNames).equals(location)) {
+                    records.add(record);
+                }
+            });
+        }
+        return records;
     }
 
     public boolean hasRecord(Predicate<LoggedRecord> condition) throws IOException {
