@@ -18,9 +18,6 @@ def print_results(body: str) -> None:
         start = position + 1
         position = decoder.raw_decode(body, start)[1]
         print(body[start:position])
-    if (start := body.find('"applied_offsets"', position)) >= 0:
-        position = decoder.raw_decode(body, body.index("[", start))[1]
-        print("{" + body[start:position] + "}")
 
 
 def main() -> None:

@@ -24,6 +24,7 @@ MAX_STALENESS_MILLIS = 1000
 def add_options(parser):
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--elastic", action="store_true")
+    parser.add_argument("--applied-offsets", action="store_true", help="the lookups accept them")
     parser.add_argument("--seconds", type=int, default=200)
 
 
@@ -106,7 +107,8 @@ def run_scenario(options, cleanup, directory):
     ports = [keylane.start_gateway(index)[1] for index in range(2)]
     kafka.run_tool("start-load", "input", 150, KEY_COUNT, 0)
     history_file = directory / "lookups.log"
-    recorder = subprocess.Popen([f"{JDK_PREFIX}java", "-Xmx128m", COMPILER_OPTION, "-cp", keylane.client_class_path, "LookupRecorder",
+    recorder = subprocess.Popen([f"{JDK_PREFIX}java", "-Xmx128m", COMPILER_OPTION, "-cp", keylane.client_class_path,
+                                 f"-DacceptsAppliedOffsets={options.applied_offsets}", "LookupRecorder",
                                  keylane.directory / "security", str(KEY_COUNT), *map(str, ports)], stdout=history_file.open("wb"))
     cleanup.callback(recorder.kill)
     offsets_by_checkpoint, is_stopped = {}, threading.Event()
@@ -154,6 +156,8 @@ def run_scenario(options, cleanup, directory):
     kafka.run_tool("stop-load")
     lookups = [json.loads(line) for line in history_file.read_text().split("\n")[:-1]]
     violations, check_counts = check_history(lookups, kafka.read_topic("input"), dict(offsets_by_checkpoint))
+    if check_counts["applied_offsets"] and not options.applied_offsets:
+        violations.append(("applied_offsets", check_counts["applied_offsets"]))
     if not violations and (check_counts["keys"] < 1000 or not check_counts["offsets"]):
         raise RunError(f"Too few checks: {check_counts}")
     return bool(violations), f"{fault_count} faults, {dict(check_counts)}, {dict(Counter(row[0] for row in violations))} {violations[:8]}"

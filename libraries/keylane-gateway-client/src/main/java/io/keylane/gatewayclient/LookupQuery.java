@@ -53,6 +53,14 @@ public final class LookupQuery {
                 .withField("job_instance_id", instanceIds.get(0));
     }
 
+    /**
+     * Accepts results that lack the records which an elastic checkpoint has only logged; see {@link KeyValues#appliedOffsets}. Without it, an
+     * elastic job aligns its checkpoints for the lookup.
+     */
+    public LookupQuery withAppliedOffsets() {
+        return withField("accepts_applied_offsets", true);
+    }
+
     Map<String, Object> getFields() {
         return fields;
     }

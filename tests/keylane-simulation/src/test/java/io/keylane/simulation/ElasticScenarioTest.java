@@ -131,6 +131,31 @@ class ElasticScenarioTest extends Scenario {
                 .containsAll(identifiers);
     }
 
+    /** The reader compares each result with the input up to the offsets of its checkpoint. */
+    @Test
+    void alignsCheckpointsOnlyWhileLookupsNeedAllInput() {
+        var reader = new LookupReader(cluster);
+        reader.rejectAppliedOffsets();
+        runWithInput(Duration.ofMillis(300));
+        assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isFalse();
+
+        for (int step = 0; step < 20; step++) {
+            if (step == 10) {
+                cluster.getLog().changeLeader();
+                runWithInput(Duration.ofSeconds(1));
+            }
+            var lookup = reader.startLookup();
+            runWithInputUntil(lookup::isDone);
+            assertThat(lookup).as("step=%d", step).isCompleted();
+            runWithInput(Duration.ofMillis(50));
+        }
+        assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isTrue();
+
+        cluster.getSimulation().runFor(Duration.ofMinutes(1));
+        runWithInput(Duration.ofSeconds(2));
+        assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isFalse();
+    }
+
     @Test
     void commitsNoPartialCheckpointWhileImportMayReplaceJob() {
         var creation = new Change.CreateJob("import", cluster.getJobRecord().placement());

@@ -20,6 +20,11 @@ class ElasticSimulationTest {
         assertThat(recoveryCount).as("recoveries from unaligned checkpoints").hasPositiveValue();
     }
 
+    @Test
+    void returnsExactLookupsUnderRandomFaults() {
+        Seeds.runSeeds(SEED_COUNT / 5, RandomRun::runExactLookupSeed);
+    }
+
     /** This seed starved the replay of the exchange logs. */
     @Test
     void completesReplayWithoutStarvation() {

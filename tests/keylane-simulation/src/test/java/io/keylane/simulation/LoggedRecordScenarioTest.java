@@ -1,7 +1,6 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -36,7 +35,6 @@ import io.keylane.stateclient.lookup.KeyState;
 import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.storage.runtime.StorageSettings;
-import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.edit.LoggedEffects;
 import io.keylane.transfer.editor.StateEditor;
 import io.keylane.transfer.editor.ToolReaders;
@@ -486,14 +484,16 @@ class LoggedRecordScenarioTest {
                 .isEmpty();
     }
 
-    @KnownIssue("known4-16: a lookup lacks the records that its elastic checkpoint has only logged, and lists applied_offsets instead.")
     @Test
-    void failsToLookUpEffectOfLoggedRecord() {
+    void returnsNoStateWithoutLoggedRecordByDefault() {
         crashWithLoggedRecord();
 
-        String text = Serializers.STRING.fromBytes(lookUpKey(key).join().findValue(0));
+        assertThatThrownBy(lookUpKey(key, false)::join).hasMessageContaining("may have only logged records of the key");
+        assertThat(lookUpKey(streamKeys(false).findFirst().orElseThrow(), false)).isCompleted();
 
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(text).isEqualTo("logged"));
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(Serializers.STRING.fromBytes(lookUpKey(key, false).join().findValue(0))).isEqualTo("logged");
     }
 
     @Test
@@ -527,6 +527,10 @@ class LoggedRecordScenarioTest {
     }
 
     private CompletableFuture<KeyState> lookUpKey(String lookupKey) {
+        return lookUpKey(lookupKey, true);
+    }
+
+    private CompletableFuture<KeyState> lookUpKey(String lookupKey, boolean acceptsAppliedOffsets) {
         SimulatedNode node = cluster.simulation.startNode("reader");
         LookupClient client = LookupClient.startClient(
                 node, CustomJobCluster.COORDINATORS, cluster.getName(), Duration.ofSeconds(1), Duration.ofSeconds(1));
@@ -536,7 +540,7 @@ class LoggedRecordScenarioTest {
                 client.getLatestView(),
                 List.of(Serializers.STRING.toBytes(lookupKey)),
                 new StateSelection(new int[] {stateId}, new int[0], 1, new byte[0]),
-                List.of(client.getLatestView().getPosition())));
+                List.of(client.getLatestView().getPosition()), acceptsAppliedOffsets));
         cluster.runUntil(states::isDone);
         node.crash();
         return states.thenApply(results -> results.get(0));

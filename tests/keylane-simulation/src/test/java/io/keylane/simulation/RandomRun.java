@@ -49,6 +49,7 @@ public final class RandomRun {
     private static final int RUNS_PER_BURST = 16;
     private static final int RUNS_PER_REPLAY_TOOL = 7;
     private static final Duration MAX_WORKER_STALL = Duration.ofMillis(250);
+    private static final Duration MAX_EXACT_LOOKUP_DELAY = Duration.ofSeconds(3);
 
     /** An addition to the basic run. It draws no random number unless it is selected, so that it changes no other seed. */
     private enum Option {
@@ -131,6 +132,22 @@ public final class RandomRun {
         TestCluster recovered = runCluster(seed, options, cluster -> {
             reader.set(new LookupReader(cluster));
             reader.get().startRandomLookups();
+        });
+        recovered.waitUntil(() -> !reader.get().runLookup().isCompletedExceptionally(), "a lookup succeeds");
+    }
+
+    /** Like {@link #runLookupSeed}, in an elastic run whose lookups reject applied offsets from some time on. Odd seeds have local recovery. */
+    public static void runExactLookupSeed(long seed) {
+        AtomicReference<LookupReader> reader = new AtomicReference<>();
+        Set<Option> options = selectOptions(seed % 5, Option.ELASTIC_CHECKPOINTS);
+        if (seed % 2 == 1) {
+            options.add(Option.LOCAL_RECOVERY);
+        }
+        TestCluster recovered = runCluster(seed, options, cluster -> {
+            reader.set(new LookupReader(cluster));
+            reader.get().startRandomLookups();
+            long delayNanos = new SplittableRandom(seed).nextLong(MAX_EXACT_LOOKUP_DELAY.toNanos());
+            cluster.getSimulation().schedule(delayNanos, reader.get()::rejectAppliedOffsets);
         });
         recovered.waitUntil(() -> !reader.get().runLookup().isCompletedExceptionally(), "a lookup succeeds");
     }

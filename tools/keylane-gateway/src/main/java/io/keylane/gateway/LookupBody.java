@@ -45,6 +45,8 @@ final class LookupBody {
     @Nullable
     String jobInstanceId;
 
+    boolean acceptsAppliedOffsets;
+
     private boolean hasKeys;
     private HistoryPosition commonMinCheckpoint = HistoryPosition.INITIAL;
     private @Nullable List<HistoryPosition> keyMinCheckpoints;
@@ -109,6 +111,10 @@ final class LookupBody {
             case "cursor" ->
                 pageStart =
                         convertString(name, parser, Base64.getUrlDecoder()::decode, "the next_cursor of a response");
+            case "accepts_applied_offsets" -> {
+                requireCondition(parser.currentToken().isBoolean(), "accepts_applied_offsets must be true or false");
+                acceptsAppliedOffsets = parser.getBooleanValue();
+            }
             case "limit" -> {
                 boolean isInt = parser.hasToken(JsonToken.VALUE_NUMBER_INT)
                         && parser.getNumberType() == JsonParser.NumberType.INT;
@@ -119,7 +125,7 @@ final class LookupBody {
             }
             default ->
                 throw createRefusal(
-                        "Unknown field '%s'; expected operator, keys, states, limit, cursor, min_checkpoint or job_instance_id"
+                        "Unknown field '%s'; expected operator, keys, states, limit, cursor, min_checkpoint, job_instance_id or accepts_applied_offsets"
                                 .formatted(name));
         }
     }

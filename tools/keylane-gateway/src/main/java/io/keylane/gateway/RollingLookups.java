@@ -37,7 +37,7 @@ record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Re
                         states -> {
                             List<CompletableFuture<KeyResult>> results = new ArrayList<>(states.size());
                             for (KeyState state : states) {
-                                results.add(resolveKey(lookup.keys().get(results.size()), state, 1, 1));
+                                results.add(resolveKey(lookup, lookup.keys().get(results.size()), state, 1, 1));
                             }
                             return joinFutures(results);
                         },
@@ -61,7 +61,7 @@ record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Re
                         unused -> futures.stream().map(CompletableFuture::join).toList());
     }
 
-    private CompletableFuture<KeyResult> resolveKey(byte[] key, KeyState state, int pageSize, int readCount) {
+    private CompletableFuture<KeyResult> resolveKey(Lookup request, byte[] key, KeyState state, int pageSize, int readCount) {
         Map<Integer, RollingValues> values = new HashMap<>();
         List<PageRange> missingPages = new ArrayList<>();
         for (int index = 0; index < state.selection().valueStateIds().length; index++) {
@@ -78,7 +78,7 @@ record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Re
                     "A rolling state has needed further nodes after each of %d reads".formatted(readCount));
         }
         var lookup = new Lookup(
-                state.view(), List.of(key), state.selection().addPages(missingPages), List.of(state.getPosition()));
+                state.view(), List.of(key), state.selection().addPages(missingPages), List.of(state.getPosition()), request.acceptsAppliedOffsets());
         return readStates(lookup, state.result().countBytes())
                 .thenComposeAsync(
                         states -> {
@@ -87,7 +87,7 @@ record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Re
                             boolean hasChanged = !Arrays.equals(
                                     later.result().cells(), state.result().cells());
                             int nextPageSize = hasChanged ? Math.min(MAX_PAGE_SIZE, 2 * pageSize) : pageSize;
-                            return resolveKey(key, later, nextPageSize, readCount + 1);
+                            return resolveKey(request, key, later, nextPageSize, readCount + 1);
                         },
                         executor);
     }

@@ -170,7 +170,7 @@ class GatewayHttpTest {
     }
 
     @Test
-    void listsAppliedOffsetsOfElasticCheckpointOnce() {
+    void listsAppliedOffsetsOfElasticCheckpointOnceAndOnlyOnRequest() {
         var workers = List.of(new WorkerEpoch(57, new int[] {0, 2}), new WorkerEpoch(57, new int[] {1, 0}));
         loggedInput = new LoggedInput(
                 LogReplay.createInitial(1, new EpochVector(workers, new int[1], List.of(), "", List.of())),
@@ -179,6 +179,10 @@ class GatewayHttpTest {
         announceCatalog(2, new StateCatalog(StateSchema.describeGraph(createGraph(Profile.class))));
 
         assertThat(postBody("{'operator':'card','keys':['a','b'],'states':['profile']}"))
+                .contains("'code':'unavailable'", "may have only logged records of the key");
+        assertThat(postBody("{'operator':'card','keys':['a'],'accepts_applied_offsets':'yes'}"))
+                .contains("accepts_applied_offsets must be true or false");
+        assertThat(postBody("{'operator':'card','keys':['a','b'],'states':['profile'],'accepts_applied_offsets':true}"))
                 .contains(
                         "'key':'a','checkpoint':'1-57','applied_offsets_index':0,",
                         "'key':'b','checkpoint':'1-57','applied_offsets_index':0,")

@@ -39,6 +39,7 @@ import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.runtime.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -90,10 +91,14 @@ final class JobController {
     /** Changes only at a trigger, so that the next one is due when {@code intervalAction} runs. */
     private long scheduledIntervalNanos;
 
+    /** Until this time of the main loop, lookups need aligned checkpoints. */
+    private long alignmentDeadlineNanos;
+
     /** {@code isImportRequested} also covers an import whose job is not yet created. */
     JobController(LeaderContext context, StorageRegistry storage, String jobName, BooleanSupplier isImportRequested) {
         this.isImportRequested = isImportRequested;
         this.context = context;
+        this.alignmentDeadlineNanos = context.environment.getMainLoop().getNanos();
         this.storage = storage;
         this.jobName = jobName;
         this.workers = new WorkerRegistry(context);
@@ -499,13 +504,19 @@ final class JobController {
         }
     }
 
-    /** Stops, handovers, pins, edits, imports and the end of the input need a checkpoint without logged records. An idle job gets one, so that a crash needs no replay. */
+    /** Aligns the epochs that are triggered within {@code duration}. */
+    void alignEpochsFor(Duration duration) {
+        alignmentDeadlineNanos = context.environment.getMainLoop().getNanos() + duration.toNanos();
+    }
+
+    /** Stops, handovers, pins, edits, imports, exact lookups and the end of the input need a checkpoint without logged records. An idle job gets one, so that a crash needs no replay. */
     private boolean needsAlignedCheckpoint(JobRecord job) {
         return isEnding(job)
                 || idleInput.isIdle()
                 || (context.settings.checkpoints().mode() == CheckpointMode.AUTO
                         && getTracker(job).hasUniformBacklog(job))
                 || pins.hasRequest()
+                || alignmentDeadlineNanos - context.environment.getMainLoop().getNanos() > 0
                 || edits.hasEditor()
                 || isImportRequested.getAsBoolean()
                 || job.recoveryPoint().positions().stream().allMatch(SourcePosition::hasEnded);

@@ -45,6 +45,9 @@ final class LookupSubscribers {
         JobRecord job = context.state.findJob(subscription.jobName());
         if (job != null) {
             subscribedJobNames.add(job.name());
+            if (subscription.needsAlignedEpochs()) {
+                controllers.getController(job.name()).alignEpochsFor(SUBSCRIPTION_TIMEOUT);
+            }
             sendNotice(senderName, subscription, job, encodeExpiryWatermarks(job));
         } else if (!isRestoringJobs.getAsBoolean()) {
             var version = new LayoutVersion(context.state.getIdentity().historyId(), 0, 0, 0);

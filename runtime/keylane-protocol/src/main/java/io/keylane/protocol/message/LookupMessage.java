@@ -40,8 +40,13 @@ public sealed interface LookupMessage extends Message {
      * sends one with each change.
      *
      * @param sentNanos by the subscriber's clock; the responses repeat it as {@code subscriptionNanos}
+     * @param needsAlignedEpochs whether the subscriber has recent lookups that accept no state without the logged records
      */
-    record Subscription(String jobName, @Nullable LayoutVersion knownVersion, long sentNanos) implements LookupMessage {
+    record Subscription(String jobName, @Nullable LayoutVersion knownVersion, long sentNanos, boolean needsAlignedEpochs) implements LookupMessage {
+        public Subscription(String jobName, @Nullable LayoutVersion knownVersion, long sentNanos) {
+            this(jobName, knownVersion, sentNanos, false);
+        }
+
         @Override
         public TrafficClass getTrafficClass() {
             return TrafficClass.CONTROL;

@@ -33,6 +33,9 @@ final class JobFollower {
     private static final long MAX_RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long ISOLATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A job stays aligned for this long after a request, so that only the first lookup of a series waits for an aligned checkpoint. */
+    private static final long ALIGNMENT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private record SupersededView(JobView view, long confirmedNanos) {}
 
     private final EventLoop loop;
@@ -53,6 +56,8 @@ final class JobFollower {
     /** Until this time, no commit had followed those of {@code latestView}. */
     private long confirmedNanos;
 
+    private long alignmentDeadlineNanos;
+
     JobFollower(Environment environment, List<NodeEndpoint> coordinators, String jobName, Duration maxStaleness) {
         this.loop = environment.getMainLoop();
         this.transport = environment.getTransport();
@@ -61,14 +66,20 @@ final class JobFollower {
         this.maxStalenessNanos = maxStaleness.toNanos();
         this.noticeNanos = loop.getNanos();
         this.contactNanos = noticeNanos;
+        this.alignmentDeadlineNanos = noticeNanos;
         this.confirmedNanos = noticeNanos - maxStalenessNanos;
         this.confirmations = new LeaderConfirmations(coordinators.size());
         coordinators.forEach(transport::registerEndpoint);
     }
 
+    /** Makes the next subscriptions ask an elastic job for checkpoints without logged records. */
+    void requestAlignedEpochs() {
+        alignmentDeadlineNanos = loop.getNanos() + ALIGNMENT_NANOS;
+    }
+
     void renewSubscription() {
         JobView view = latestView;
-        var subscription = new Subscription(jobName, view == null ? null : view.getVersion(), loop.getNanos());
+        var subscription = new Subscription(jobName, view == null ? null : view.getVersion(), loop.getNanos(), alignmentDeadlineNanos - loop.getNanos() > 0);
         coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), subscription));
         discardStaleViews();
         if (view != null && isLeaderSilent()) {

@@ -181,6 +181,9 @@ public final class LookupClient implements MessageHandler {
         if (pendingKeyCount > MAX_PENDING_KEY_COUNT) {
             failLookup(pending, Reason.OVERLOADED, "More than %d keys are being read".formatted(MAX_PENDING_KEY_COUNT));
         } else if (verifyJob(pending)) {
+            if (!pending.lookup.acceptsAppliedOffsets()) {
+                follower.requestAlignedEpochs();
+            }
             if (pending.startNanos - nextSampleNanos >= 0) {
                 pending.isSampled = true;
                 nextSampleNanos = pending.startNanos + SAMPLE_INTERVAL_NANOS;
@@ -308,10 +311,13 @@ public final class LookupClient implements MessageHandler {
         retainResult(pending, key, result, view, isEarly);
     }
 
-    /** Accepts {@code result} if a {@code view} describes its input, keeps it for its notice if {@code isEarly}, and otherwise drops it. */
+    /** Accepts {@code result} if a {@code view} describes input that the lookup accepts, keeps it for its notice if {@code isEarly}, and otherwise drops it. */
     private void retainResult(
             PendingLookup pending, PendingKey key, KeyResult result, @Nullable JobView view, boolean isEarly) {
         List<AppliedOffset> offsets = view == null ? null : view.findAppliedOffsets(key.shard, key.key);
+        if (offsets != null && !offsets.isEmpty() && !pending.lookup.acceptsAppliedOffsets()) {
+            offsets = null;
+        }
         key.hasUnknownInput = view != null && offsets == null;
         long addedBytes = (offsets != null || isEarly ? result.countBytes() : 0)
                 - (key.earlyResult == null ? 0 : key.earlyResult.countBytes());

@@ -46,6 +46,7 @@ public final class LookupReader {
     private Set<StateSchema.Kind> collectionKinds = Set.of(StateSchema.Kind.MAP, StateSchema.Kind.LIST);
     private List<String> keys = ALL_KEYS;
     private boolean omitsExpiringStates;
+    private boolean acceptsAppliedOffsets = true;
     private @Nullable KeyState previousState;
 
     public LookupReader(TestCluster cluster) {
@@ -69,6 +70,11 @@ public final class LookupReader {
 
     public void selectOnlyStatesWithoutTtl() {
         omitsExpiringStates = true;
+    }
+
+    /** Makes later lookups require all input up to the offsets of their checkpoint. */
+    public void rejectAppliedOffsets() {
+        acceptsAppliedOffsets = false;
     }
 
     public void selectKey(String key) {
@@ -118,12 +124,16 @@ public final class LookupReader {
                 ? previousState
                 : null;
         HistoryPosition minimum = floorState == null ? HistoryPosition.INITIAL : floorState.getPosition();
-        return client.readKeys(new Lookup(
+        var lookup = new Lookup(
                         view,
                         keys.stream().map(key -> key.getBytes(UTF_8)).toList(),
                         selection,
-                        Collections.nCopies(keys.size(), minimum)))
+                        Collections.nCopies(keys.size(), minimum), acceptsAppliedOffsets);
+        return client.readKeys(lookup)
                 .thenApply(states -> {
+                    if (!lookup.acceptsAppliedOffsets() && states.stream().anyMatch(state -> !state.appliedOffsets().isEmpty())) {
+                        throw new PromiseViolation(P2, "A lookup has returned appliedOffsets, which it did not accept");
+                    }
                     IntStream.range(0, keys.size())
                             .forEach(index -> checkState(keys.get(index), states.get(index), minimum));
                     if (floorState != null) {
