@@ -13,7 +13,7 @@ A model's comparison of the manuals of 0.2.0 and 0.4.0 listed 28 promises that w
 |---|---|---|---|
 | C5 | A reported checkpoint never disappears, and offsets never decrease. | **Fixed** by [control-2](bugs/control-2-election-confirms-commit-without-backup.md) and [trace-3](bugs/trace-3-checkpoint-list-lost-with-log.md), and restored. **Open:** state-2. | `CoordinatorLossScenarioTest.reportsOnlyCheckpointWithBackupInStatusOfNewLeader`, `CheckpointLedgerTest.reportsDecreasingOffset` |
 | C6 | Output is visible once, also across a recreated topic. | **Impossible:** the deletion removes the only evidence of whether the open transaction's records were visible. Dropping them could lose output. | `RecreatedOutputTest.repeatsOpenTransactionUnlessNewTopicHasItsRecords` |
-| C4 | A checkpoint equals the input up to its offsets. | Holds by default. Elastic: **fixed** for exports and `state get`. **Open:** known4-16, for lookups. | `LoggedRecordScenarioTest` |
+| C4 | A checkpoint equals the input up to its offsets. | Holds by default. Elastic: **fixed** for exports, `state get` and lookups. | `LoggedRecordScenarioTest` |
 | C18 | A burst of large values costs one restart. | **Fixed** for large windows. **Open:** known-39, record-2 and trace-2. | `LargeRecordScenarioTest`, `PointReadLimitTest` |
 | K9 | Moved keys keep their order across an unplanned addition. | **Impossible:** Kafka [records no order](bugs/eventtime-1-moved-keys.md) between partitions, and the former rule was false. A planned addition is exact. | `RecordMergerTest` |
 | K8 | Added input partitions stop the watermark at once. | **Restored** | `AddedPartitionTest.holdsWatermarkWhileSourceHasUnreadPartition`, `KafkaSourceTest.reportsAddedPartitionBeforeLaterRecords` |
@@ -32,7 +32,7 @@ A model's comparison of the manuals of 0.2.0 and 0.4.0 listed 28 promises that w
 | A5, A12, A15, A22, A30 | Speculative exceptions are discarded; a deleted timer never fires; a dead letter of two inputs holds an `Either`; a timeout starts with the call and cancels it; malformed UTF-8 is refused. | **Restored** | `TaskStateTest.discardsExceptionsOfSpeculativeRuns`+, `TaskPropertyTest`, `DeadLetterTest.holdsEitherInDeadLetterOfTwoInputs`+, `TaskCallTest.limitsConcurrencyAndStartsTimeoutWithCall`, `FormatEvolutionTest.refusesMalformedUtf8InAField`+ |
 | IO13 | Changed input files stop the job. | Holds until the source has ended. **Kept** afterwards: the results are those of the checked files, and watching them would be a feature. | `JsonLinesSourceTest.refusesChangeOfAnotherFileBeforeTheLastRecord` |
 | IO3 | `""` for a `UUID` is refused. | **Restored** | `ExactBindingTest.refusesValueThatWouldChange` |
-| CL17 | `skip` removes a record's effect from all operators. | Holds by default. Elastic: **open** as known4-16. | `SkipScenarioTest`, `LoggedRecordScenarioTest.failsToRemoveCommittedEffectOfSkippedRecord` |
+| CL17 | `skip` removes a record's effect from all operators. | Holds by default. Elastic: **fixed**; a partly applied record is [refused](bugs/known4-16-half-applied-skip.md). | `SkipScenarioTest`, `LoggedRecordScenarioTest.refusesSkipOfRecordWithCommittedEffect` |
 | R10 | A worker below 40% of the median speed is excluded. | **Kept:** that rule [restarted the job every 10 s](slow-worker-handovers.md) on busy machines. It affects no answer. | `WorkerSpeedsTest.excludesSlowWorkerOnlyIfSlowestRemainingOneIsClearlyFaster` |
 | S6 | Only a shard without a quorum exceeds `storage.repair-rate`. | **Impossible** together with P5: the repair of a job that writes faster than the rate would never end. | `LogRepairRateTest.limitsRepairToRateAndStillOvertakesFasterJob` |
 | S20, S21 | The off-heap cache stops growing below 8% of available memory; a refused native call is logged. | **Restored.** The tests cover the decisions, but not the 8% or the log line, which were read. | `PagePoolTest`+, `BatchedReadsTest.leavesReadsToDiskIfNativeCallFails`+ |
@@ -71,7 +71,7 @@ A model's comparison of the manuals of 0.2.0 and 0.4.0 listed 28 promises that w
 | V75 | Data of earlier releases has limits. | **Impossible:** [those releases](../docs/operations/upgrades.md#data-of-earlier-releases) stored too little. |
 | V76 | Edits of an export can lose data. | **Impossible:** [each equals a wanted edit](bugs/listed-13-export-checksum.md), and none is a default. `entry_checksum` now covers the keys, but not the values that `jq` 1.6 rounds. |
 | V77 | A returning worker resumes a stopped job. | **Fixed:** `FormerWorkerScenarioTest.staysStoppedWhenUnassignedProcessReturns` |
-| V78 | Elastic: skipped records keep effects; logged records recreate erased keys. | Erasures are **fixed**. Skips are **open** as known4-16. |
+| V78 | Elastic: skipped records keep effects; logged records recreate erased keys. | Both are **fixed**; a skip keeps effects only on request. |
 | V79 | A lookup can be 1 s older than an earlier one. | **Kept:** each answer is exact for the checkpoint that it names, and `min_checkpoint` orders them. Otherwise each lookup would need the leader. |
 | V56 | An erasure does not reach copies, exports, other jobs or unnamed maps; key arguments are visible. | **Impossible** for data that the cluster does not know. Renamed, restored and backfilled state is **fixed**. `--keys-file` avoids arguments. |
 | V55 | Savepoints are unencrypted by default; work directories and temporary files are plaintext. | The last two are **fixed:** `SavepointExporterTest.encryptsWorkDirectoryOfImportIfSavepointIsEncrypted`, `TemporaryStoreTest`. The default is **impossible** without a key that outlives the cluster; only the owner can read a savepoint. |

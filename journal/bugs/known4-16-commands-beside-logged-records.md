@@ -17,9 +17,9 @@ A rollback by flow control defers no key, because its marks need the records in 
 | Dropping the key's logged records | It loses their output, and other keys' records can still add map entries. |
 | Erasing again after the replay, without the command | The coordinators would have to keep the keys. |
 
-**Open: the half-applied record.** A record can go to a local key, which commits and publishes, and to a remote one, which fails later. [No fix keeps the other promises](known4-16-half-applied-skip.md).
+**The half-applied record.** A record can go to a local key, which commits and publishes, and to a remote one, which fails later. `skip` now [refuses it](known4-16-half-applied-skip.md).
 
-**Lookups** lacked logged records too. They now [state the input that they reflect](known4-16-lookup-lacks-logged-records.md).
+**Lookups** lacked logged records too. They now [wait for those, or state on request the input that they reflect](known4-16-lookup-lacks-logged-records.md).
 
 **Unlisted commits.** Lookups during a replay named its steps, which the history omitted (90 of 37,750 results; now 0 of 38,010).
 They are listed as `REPLAYED`, and not as `COMPLETED`, so that no recovery appears to end earlier. The history now always keeps the last completed checkpoint, which a long replay would displace.

@@ -1,30 +1,44 @@
-# known4-16: no fix removes all effects of a skipped elastic record
+# known4-16: `skip` confirmed an elastic record whose other effects were published
 
-**Found by** reading the manual of 0.4.0. `LoggedRecordScenarioTest.failsToRemoveCommittedEffectOfSkippedRecord` shows it. **Open.**
+**Found by** reading the manual of 0.4.0. `tests/repro/elastic/skip_keeps_committed_effect.py` shows it on that release: `skip` exits with 0, and the record has output.
 
-**Claim.** No implementation keeps all of these:
+**Cause.** A record can go to a key of the worker that reads it, or directly to a sink, and also to a key of another worker. The first effect is published before the second fails.
+Nothing recorded that a logged record has other effects, so `skip` treated it like one without any.
+
+## One promise must yield
+
+No implementation keeps all of these:
 
 1. *Independence*, the purpose of elastic checkpoints: for up to 2 s, a worker's output does not wait for another worker's records.
 2. *Finality* (P3): published output is never withdrawn.
-3. *Progress*: `skip` passes a record that fails each time.
+3. *Progress*: a plain `skip` passes each record that keeps failing.
 4. *Atomicity*: a skipped record has no effect in any operator.
 
-**Proof.** Worker A reads a record r. The job sends it to a key a of A, whose function emits o, and to a key b of B. The function of b calls a service, which answers after 1 s. The function throws if the answer is "no".
-Take two runs with the same input, code, state and timing. In run Y the service always answers "yes", and in run N always "no".
+Worker A reads a record r, and sends it to its key a, which emits o, and to a key b of worker B. The function of b throws if a service answers "no", which takes 1 s.
+Until the answer, a run with "yes" equals one with "no". By 1, the first publishes o before the answer, so the second does too, and by 2 it stays. Then 3 contradicts 4.
 
-- Before the first answer, the runs are identical at each node. That holds wherever b's function runs, so neither moving b nor running it speculatively on A distinguishes them sooner.
-- In Y, nothing fails, so o must be published. By 1, that does not wait for B's record, so it happens before the answer.
-- So in N, o is published before the answer too, and by 2 it stays.
-- In N, r fails each time. By 3, `skip` passes it. Then o is an effect of a skipped record, which contradicts 4.
-
-The same holds if o goes directly to a sink, or if a belongs to a third worker. It uses no property of the exchange log.
+An earlier version of this entry called that a proof that no fix exists, and gave up 4, which is the wrong answer. A [second reader](../checks/bursts.md) showed that giving up 1 is a fix. So is giving up 3.
 
 | Give up | Result |
 |---|---|
-| 1 | Each effect of a record with several waits for all of them. By P1, so do the later records of its keys. For a job with two keyed operators, such as the fraud job, that is every record: `checkpoint.mode=aligned`, the default, which keeps 2 to 4. |
-| 2 | A destination cannot take back what its readers have seen. |
-| 3 | The refusal removes no effect, and the job stays stopped until its code changes. |
-| 4 | Today's choice. The applied effects are correct results of the record, as after a dead letter in one operator, and `skip` says that some may be committed. |
+| 1: align each epoch that has a record with several effects | Measured, and not kept. Each payment of the fraud job has two effects, as do the records of `SlowMachinesScenarioTest`, so that is each epoch with input. The experiment therefore aligned all epochs of jobs with two keyed operators; detection per epoch was not built. It failed 10 of the 13 simulated cases that were run. A paused worker stopped all output, and no lost worker's tasks moved. With 50 stalling workers, input stayed uncommitted for a mean of 1,207 ms (limit: 300). One slow worker delayed the median partition by 1,440 ms (limit: 200). That removes the mode for its main job, and `checkpoint.mode=aligned` already offers it. |
+| 1, only for records that may be skipped | Any record may fail, and nothing tells which before its last effect has run. |
+| 3, only for a record with a committed effect | **Chosen.** It extends a rule of the released runbook: a record that a checkpoint has applied is refused. |
 
-Undoing only a's state would not help: o and the output of a's later records, which depend on that state, are published.
-A record with one effect is skipped completely in each mode.
+## Fix
+
+- Each task counts the effects of each source record, and ends its exchange log of an epoch with those counts (`EffectCounts`).
+- `skip` compares the count with the unapplied records in the log. If they are equal, it removes all effects. Otherwise it changes nothing, and names how many are committed.
+- The job then passes the record with a corrected version, with dead letters, or with `skip --keep-committed-effects`, which states what stays.
+- The leader had also accepted a logged record because it had failed, which concerns only one effect. That now needs the same consent. A request with an outdated log version waits for the next failure, so that the command's retry finds a log that no longer changes.
+
+**Tests.** `LoggedRecordScenarioTest.refusesSkipOfRecordWithCommittedEffect`, `skipsAllEffectsOfRecordWhileLogHasAll`, `skipsOnlyUnappliedEffectOnRequest` and the script.
+The random simulation compares each logged record's count with the model. Without the counting, the first test failed, and so did five of six seeds.
+
+**Cost.**
+
+- A partly applied record stops the job until the operator chooses a remedy. In the fraud job, that is most logged records that fail: a card is usually a key of the worker that reads it.
+- A log of 0.4.0 has no counts, so each skip of its records needs the option. `POST /skip` cannot read the log, and needs `keeps_committed_effects=true` for a logged record.
+- A log grows by 3 bytes per task and epoch, and by about 8 for each series of consecutive records with the same count above one. The CPU time of the counting was not measured.
+
+**Not covered.** A logged record's event time may already have raised the watermark. The list of skipped records does not say which have kept effects.

@@ -126,7 +126,7 @@ final class AdminRoutes {
                         parseNumber(query, "partition", Integer::parseInt),
                         parseNumber(query, "offset", Long::parseLong),
                         query.getOrDefault("log_version", ""),
- Boolean.parseBoolean(query.get("keeps_committed_effects"))))));
+                        Boolean.parseBoolean(query.get("keeps_committed_effects"))))));
         addJobRoute("POST", "/stop", query -> {
             // A stop that outlived its command would end the job later, with nobody to resume it.
             Duration timeout = query.containsKey("timeout_millis")

@@ -84,9 +84,9 @@ class LoggedRecordScenarioTest {
     }
 
     private enum SecondEffect {
- LOCAL_KEY,
- SINK
- }
+        LOCAL_KEY,
+        SINK
+    }
 
     private boolean isPoisonFailing = true;
 
@@ -441,7 +441,8 @@ class LoggedRecordScenarioTest {
         cluster.input.appendRecord(0, new Event(key, 0, "after"));
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        assertThat(getOutput()).containsExactlyInAnyOrder("first", "before", "copy of before", "after", "copy of after");
+        assertThat(getOutput())
+                .containsExactlyInAnyOrder("first", "before", "copy of before", "after", "copy of after");
     }
 
     private void logPoisonRecordWithCopy(SecondEffect effect) {
@@ -489,11 +490,13 @@ class LoggedRecordScenarioTest {
         crashWithLoggedRecord();
 
         assertThatThrownBy(lookUpKey(key, false)::join).hasMessageContaining("may have only logged records of the key");
-        assertThat(lookUpKey(streamKeys(false).findFirst().orElseThrow(), false)).isCompleted();
+        assertThat(lookUpKey(streamKeys(false).findFirst().orElseThrow(), false))
+                .isCompleted();
 
         cluster.startWorker("worker-0", SETTINGS);
         cluster.simulation.runFor(Duration.ofSeconds(5));
-        assertThat(Serializers.STRING.fromBytes(lookUpKey(key, false).join().findValue(0))).isEqualTo("logged");
+        assertThat(Serializers.STRING.fromBytes(lookUpKey(key, false).join().findValue(0)))
+                .isEqualTo("logged");
     }
 
     @Test
@@ -540,7 +543,8 @@ class LoggedRecordScenarioTest {
                 client.getLatestView(),
                 List.of(Serializers.STRING.toBytes(lookupKey)),
                 new StateSelection(new int[] {stateId}, new int[0], 1, new byte[0]),
-                List.of(client.getLatestView().getPosition()), acceptsAppliedOffsets));
+                List.of(client.getLatestView().getPosition()),
+                acceptsAppliedOffsets));
         cluster.runUntil(states::isDone);
         node.crash();
         return states.thenApply(results -> results.get(0));
@@ -618,8 +622,7 @@ class LoggedRecordScenarioTest {
         List<LoggedRecord> records = new ArrayList<>();
         CompletableFuture<?> result = CompletableFuture.completedFuture(ToolReaders.openLogReader(node, checkpoint))
                 .thenComposeAsync(
-                        reader -> UnappliedRecordReader.readRecords(
-                                checkpoint.replay(), reader, records::add),
+                        reader -> UnappliedRecordReader.readRecords(checkpoint.replay(), reader, records::add),
                         node.getMainLoop());
         cluster.runUntil(result::isDone);
         node.crash();

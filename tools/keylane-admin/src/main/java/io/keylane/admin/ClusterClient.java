@@ -170,7 +170,8 @@ public final class ClusterClient {
     }
 
     /** Returns when the coordinators have stored the decision. {@code logVersion} is that of an exchange log that holds the record, or empty. With {@code keepsCommittedEffects}, the log need not hold all of its effects. */
-    public SkippedRecord skipRecord(String source, int partition, long offset, String logVersion, boolean keepsCommittedEffects) {
+    public SkippedRecord skipRecord(
+            String source, int partition, long offset, String logVersion, boolean keepsCommittedEffects) {
         Map<String, String> parameters = new HashMap<>(jobParameters);
         parameters.putAll(Map.of(
                 "source",
@@ -181,7 +182,8 @@ public final class ClusterClient {
                 Long.toString(offset),
                 "log_version",
                 logVersion,
-"keeps_committed_effects", Boolean.toString(keepsCommittedEffects)));
+                "keeps_committed_effects",
+                Boolean.toString(keepsCommittedEffects)));
         return callLeader(leader -> client.postJson(leader.target(), "/skip", parameters, SkippedRecord.class));
     }
 

@@ -62,7 +62,8 @@ final class LookupPlanner {
                 serializeKeys(
                         body.keys, formats.getFormat(view, stateIds.get(0)).key()),
                 selection,
-                body.getMinCheckpoints(), body.acceptsAppliedOffsets);
+                body.getMinCheckpoints(),
+                body.acceptsAppliedOffsets);
     }
 
     /** A limited reader learns nothing about the states that it may not read, not even whether they exist. */

@@ -61,7 +61,8 @@ record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Re
                         unused -> futures.stream().map(CompletableFuture::join).toList());
     }
 
-    private CompletableFuture<KeyResult> resolveKey(Lookup request, byte[] key, KeyState state, int pageSize, int readCount) {
+    private CompletableFuture<KeyResult> resolveKey(
+            Lookup request, byte[] key, KeyState state, int pageSize, int readCount) {
         Map<Integer, RollingValues> values = new HashMap<>();
         List<PageRange> missingPages = new ArrayList<>();
         for (int index = 0; index < state.selection().valueStateIds().length; index++) {
@@ -78,7 +79,11 @@ record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Re
                     "A rolling state has needed further nodes after each of %d reads".formatted(readCount));
         }
         var lookup = new Lookup(
-                state.view(), List.of(key), state.selection().addPages(missingPages), List.of(state.getPosition()), request.acceptsAppliedOffsets());
+                state.view(),
+                List.of(key),
+                state.selection().addPages(missingPages),
+                List.of(state.getPosition()),
+                request.acceptsAppliedOffsets());
         return readStates(lookup, state.result().countBytes())
                 .thenComposeAsync(
                         states -> {

@@ -321,10 +321,17 @@ public final class Leader implements MessageHandler {
      * @param keepsCommittedEffects whether the caller accepts that a logged record keeps the effects that are committed
      */
     public CompletableFuture<SkippedRecord> skipRecord(
-            @Nullable String jobName, String source, int partition, long offset, String logVersion, boolean keepsCommittedEffects) {
+            @Nullable String jobName,
+            String source,
+            int partition,
+            long offset,
+            String logVersion,
+            boolean keepsCommittedEffects) {
         JobController controller = controllers.requireController(jobName);
         CompletableFuture<SkippedRecord> response = controller.skips.addRequest(
-                new SkippedRecord(source, partition, offset, context.environment.getEpochMillis()), logVersion, keepsCommittedEffects);
+                new SkippedRecord(source, partition, offset, context.environment.getEpochMillis()),
+                logVersion,
+                keepsCommittedEffects);
         controller.update();
         return response;
     }

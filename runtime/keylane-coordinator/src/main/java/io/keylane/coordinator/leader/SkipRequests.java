@@ -27,7 +27,11 @@ final class SkipRequests {
     private static final Duration REPEATED_FAILURE_TIMEOUT = Duration.ofSeconds(5);
 
     private record Request(
-            SkippedRecord record, String logVersion, boolean keepsCommittedEffects, long startNanos, CompletableFuture<SkippedRecord> response) {}
+            SkippedRecord record,
+            String logVersion,
+            boolean keepsCommittedEffects,
+            long startNanos,
+            CompletableFuture<SkippedRecord> response) {}
 
     private final LeaderContext context;
     private final List<Request> requests = new ArrayList<>();
@@ -37,8 +41,10 @@ final class SkipRequests {
     }
 
     /** See {@link Leader#skipRecord(String, String, int, long, String, boolean)} for the parameters. */
-    CompletableFuture<SkippedRecord> addRequest(SkippedRecord record, String logVersion, boolean keepsCommittedEffects) {
-        var request = new Request(record, logVersion, keepsCommittedEffects, context.clock.getNanos(), new CompletableFuture<>());
+    CompletableFuture<SkippedRecord> addRequest(
+            SkippedRecord record, String logVersion, boolean keepsCommittedEffects) {
+        var request = new Request(
+                record, logVersion, keepsCommittedEffects, context.clock.getNanos(), new CompletableFuture<>());
         requests.add(request);
         return request.response();
     }
@@ -87,7 +93,7 @@ final class SkipRequests {
                     ? "an elastic checkpoint has logged it, and may have committed an effect on another key or a sink. Run 'keylane skip',"
                             + " which reads the log; with --keep-committed-effects, it skips only the unapplied effects"
                     : "the job has processed that partition "
-                    + (position.hasEnded() ? "to its end" : "up to offset=" + position.offset());
+                            + (position.hasEnded() ? "to its end" : "up to offset=" + position.offset());
         }
         return job.skippedRecords().size() < MAX_SKIPPED_COUNT
                 ? null

@@ -165,7 +165,8 @@ final class LogCursor {
     }
 
     private void decodeEpoch(StorageMessage.Outbox outbox) {
-        ExchangeLog.LoggedEpoch epoch = ExchangeLog.readEpoch(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
+        ExchangeLog.LoggedEpoch epoch =
+                ExchangeLog.readEpoch(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
         for (ExchangeLog.LoggedChunk chunk : epoch.chunks()) {
             long cursor = vector.workers().get(chunk.receiverIndex()).getCursor(senderIndex);
             if (outbox.epoch() > cursor && chunk.flowIndex() % flowCount == flowIndex) {

@@ -17,7 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 public record LoggedRecord(
-        byte[] chunk, int start, int length, int flowIndex, int keyHash, int encodedPartition, long offset, byte @Nullable [] effectCounts) {
+        byte[] chunk,
+        int start,
+        int length,
+        int flowIndex,
+        int keyHash,
+        int encodedPartition,
+        long offset,
+        byte @Nullable [] effectCounts) {
     public ByteBuffer getKey() {
         ByteReader reader = new ByteReader(chunk, start, length);
         reader.readVarInt();
@@ -46,7 +53,14 @@ public record LoggedRecord(
             long offset = reader.readVarLong() - 1;
             reader.skipBytes(reader.readVarInt());
             records.add(new LoggedRecord(
-                    chunk, start, reader.getPosition() - start, flowIndex, keyHash, encodedPartition, offset, effectCounts));
+                    chunk,
+                    start,
+                    reader.getPosition() - start,
+                    flowIndex,
+                    keyHash,
+                    encodedPartition,
+                    offset,
+                    effectCounts));
         }
         return records;
     }

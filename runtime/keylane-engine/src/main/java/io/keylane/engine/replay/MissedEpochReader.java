@@ -48,7 +48,8 @@ public final class MissedEpochReader implements LoggedEpochs {
         }
     }
 
-    private void readLog(int senderIndex, int shard, long afterEpoch, Consumer<Map<Long, List<RecordChunk>>> onFinished) {
+    private void readLog(
+            int senderIndex, int shard, long afterEpoch, Consumer<Map<Long, List<RecordChunk>>> onFinished) {
         CheckpointId last = assignment.getShardParent(shard);
         reader.readOutboxes(shard, afterEpoch, last, page -> {
             page.outboxes().forEach(outbox -> addEpoch(senderIndex, outbox));
@@ -62,7 +63,8 @@ public final class MissedEpochReader implements LoggedEpochs {
 
     private void addEpoch(int senderIndex, StorageMessage.Outbox outbox) {
         int[] owners = assignment.keyGroupOwners();
-        ExchangeLog.LoggedEpoch epoch = ExchangeLog.readEpoch(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
+        ExchangeLog.LoggedEpoch epoch =
+                ExchangeLog.readEpoch(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
         for (ExchangeLog.LoggedChunk chunk : epoch.chunks()) {
             if (chunk.receiverIndex() == receiverIndex) {
                 List<LoggedRecord> records = epoch.splitChunk(chunk);

@@ -167,7 +167,8 @@ final class Pipeline {
             return failures.guardStep(node, scope, record -> {
                 int partition = sources.getCurrentPartition();
                 long offset = sources.getCurrentOffset();
-                int byteCount = router.routeRecord(route, record, hasDeadLetters, sources.getEpoch(), partition, offset);
+                int byteCount =
+                        router.routeRecord(route, record, hasDeadLetters, sources.getEpoch(), partition, offset);
                 listener.countSourceEffect(partition, offset);
                 outboxTarget.addRoutedRecord(byteCount);
             });

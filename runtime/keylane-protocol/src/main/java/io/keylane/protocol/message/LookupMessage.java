@@ -42,7 +42,9 @@ public sealed interface LookupMessage extends Message {
      * @param sentNanos by the subscriber's clock; the responses repeat it as {@code subscriptionNanos}
      * @param needsAlignedEpochs whether the subscriber has recent lookups that accept no state without the logged records
      */
-    record Subscription(String jobName, @Nullable LayoutVersion knownVersion, long sentNanos, boolean needsAlignedEpochs) implements LookupMessage {
+    record Subscription(
+            String jobName, @Nullable LayoutVersion knownVersion, long sentNanos, boolean needsAlignedEpochs)
+            implements LookupMessage {
         public Subscription(String jobName, @Nullable LayoutVersion knownVersion, long sentNanos) {
             this(jobName, knownVersion, sentNanos, false);
         }

@@ -79,7 +79,11 @@ final class JobFollower {
 
     void renewSubscription() {
         JobView view = latestView;
-        var subscription = new Subscription(jobName, view == null ? null : view.getVersion(), loop.getNanos(), alignmentDeadlineNanos - loop.getNanos() > 0);
+        var subscription = new Subscription(
+                jobName,
+                view == null ? null : view.getVersion(),
+                loop.getNanos(),
+                alignmentDeadlineNanos - loop.getNanos() > 0);
         coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), subscription));
         discardStaleViews();
         if (view != null && isLeaderSilent()) {

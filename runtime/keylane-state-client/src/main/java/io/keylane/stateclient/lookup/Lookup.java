@@ -11,7 +11,12 @@ import java.util.List;
  * @param minCheckpoints for each key, the earliest checkpoint at which it may be read
  * @param acceptsAppliedOffsets whether a result may lack the records that an elastic checkpoint has only logged, and state that
  */
-public record Lookup(JobView view, List<byte[]> keys, StateSelection selection, List<HistoryPosition> minCheckpoints, boolean acceptsAppliedOffsets) {
+public record Lookup(
+        JobView view,
+        List<byte[]> keys,
+        StateSelection selection,
+        List<HistoryPosition> minCheckpoints,
+        boolean acceptsAppliedOffsets) {
     public Lookup(JobView view, List<byte[]> keys, StateSelection selection, List<HistoryPosition> minCheckpoints) {
         this(view, keys, selection, minCheckpoints, false);
     }

@@ -17,7 +17,8 @@ final class ExchangeLogModel {
     private ExchangeLogModel() {}
 
     /** {@code getLog} receives a shard and a committed epoch, and {@code checkEffectCount} each record after the cursors with its logged count. */
-    static List<KeyedOffset> listUnappliedRecords(LogReplay replay, BiFunction<Integer, Long, byte[]> getLog, ObjLongConsumer<KeyedOffset> checkEffectCount) {
+    static List<KeyedOffset> listUnappliedRecords(
+            LogReplay replay, BiFunction<Integer, Long, byte[]> getLog, ObjLongConsumer<KeyedOffset> checkEffectCount) {
         EpochVector vector = replay.vector();
         List<KeyedOffset> unapplied = new ArrayList<>();
         int logIndex = 0;

@@ -316,7 +316,8 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             model.checkUnappliedRecords(ExchangeLogModel.listUnappliedRecords(
                     replay,
                     (shard, epoch) ->
-                            staging.getExchangeLog(getCommittedEpochs(shard).get(Math.toIntExact(epoch)), shard), model::checkEffectCount));
+                            staging.getExchangeLog(getCommittedEpochs(shard).get(Math.toIntExact(epoch)), shard),
+                    model::checkEffectCount));
         }
         for (int shard = 0; shard < shardCount; shard++) {
             expectedStates.put(new ShardCheckpoint(shard, commits.get(shard)), states.get(shard));

@@ -125,23 +125,23 @@ public final class LookupReader {
                 : null;
         HistoryPosition minimum = floorState == null ? HistoryPosition.INITIAL : floorState.getPosition();
         var lookup = new Lookup(
-                        view,
-                        keys.stream().map(key -> key.getBytes(UTF_8)).toList(),
-                        selection,
-                        Collections.nCopies(keys.size(), minimum), acceptsAppliedOffsets);
-        return client.readKeys(lookup)
-                .thenApply(states -> {
-                    if (!lookup.acceptsAppliedOffsets() && states.stream().anyMatch(state -> !state.appliedOffsets().isEmpty())) {
-                        throw new PromiseViolation(P2, "A lookup has returned appliedOffsets, which it did not accept");
-                    }
-                    IntStream.range(0, keys.size())
-                            .forEach(index -> checkState(keys.get(index), states.get(index), minimum));
-                    if (floorState != null) {
-                        states.forEach(state -> checkShardCommit(state, floorState));
-                    }
-                    previousState = states.get(random.nextInt(states.size()));
-                    return states;
-                });
+                view,
+                keys.stream().map(key -> key.getBytes(UTF_8)).toList(),
+                selection,
+                Collections.nCopies(keys.size(), minimum),
+                acceptsAppliedOffsets);
+        return client.readKeys(lookup).thenApply(states -> {
+            if (!lookup.acceptsAppliedOffsets()
+                    && states.stream().anyMatch(state -> !state.appliedOffsets().isEmpty())) {
+                throw new PromiseViolation(P2, "A lookup has returned appliedOffsets, which it did not accept");
+            }
+            IntStream.range(0, keys.size()).forEach(index -> checkState(keys.get(index), states.get(index), minimum));
+            if (floorState != null) {
+                states.forEach(state -> checkShardCommit(state, floorState));
+            }
+            previousState = states.get(random.nextInt(states.size()));
+            return states;
+        });
     }
 
     /** Does not depend on the identifiers that the client computes. */

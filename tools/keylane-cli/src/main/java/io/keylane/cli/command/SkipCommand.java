@@ -32,7 +32,8 @@ public final class SkipCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         target.runOperation(client -> {
-            RecordSkipper.Result result = RecordSkipper.skipRecord(client, new RecordLocation(source, partition, offset), keepsCommittedEffects);
+            RecordSkipper.Result result = RecordSkipper.skipRecord(
+                    client, new RecordLocation(source, partition, offset), keepsCommittedEffects);
             System.out.printf("The job skips %s.%n", result.record().describeLocation());
             LoggedEffects effects = result.effects();
             if (effects != null && effects.mayHaveCommittedEffect()) {

@@ -31,12 +31,9 @@ public record LoggedEffects(long unappliedCount, OptionalLong totalCount) {
     /** Throws unless a skip leaves {@code record} without any effect. */
     public void checkAllUnapplied(SkippedRecord record) {
         if (mayHaveCommittedEffect()) {
-            throw new StartupException(
-                    ("Cannot skip %s: %s, and published output cannot be withdrawn. Start a version"
-                                    + " that handles the record or has dead letters, or add --keep-committed-effects to skip only its unapplied effects")
-                            .formatted(
-                                    record.describeLocation(),
-                                    describeCommittedEffects()));
+            throw new StartupException(("Cannot skip %s: %s, and published output cannot be withdrawn. Start a version"
+                            + " that handles the record or has dead letters, or add --keep-committed-effects to skip only its unapplied effects")
+                    .formatted(record.describeLocation(), describeCommittedEffects()));
         }
     }
 }

@@ -37,10 +37,14 @@ public final class RecordSkipper {
             }
         }
         // The job keeps committing, so no logged record blocks it.
-        return new Result(client.skipRecord(location.source(), location.partition(), location.offset(), "", keepsCommittedEffects), null);
+        return new Result(
+                client.skipRecord(
+                        location.source(), location.partition(), location.offset(), "", keepsCommittedEffects),
+                null);
     }
 
-    private static Result skipAtCheckpoint(ClusterClient client, PinnedCheckpoint checkpoint, RecordLocation location, boolean keepsCommittedEffects)
+    private static Result skipAtCheckpoint(
+            ClusterClient client, PinnedCheckpoint checkpoint, RecordLocation location, boolean keepsCommittedEffects)
             throws IOException {
         var record = new SkippedRecord(location.source(), location.partition(), location.offset(), 0);
         List<LoggedRecord> loggedRecords = checkpoint.positions().stream().anyMatch(record::isCoveredBy)
@@ -51,7 +55,9 @@ public final class RecordSkipper {
             effects.checkAllUnapplied(record);
         }
         String version = effects == null ? "" : computeLogVersion(checkpoint);
-        return new Result(client.skipRecord(record.source(), record.partition(), record.offset(), version, keepsCommittedEffects), effects);
+        return new Result(
+                client.skipRecord(record.source(), record.partition(), record.offset(), version, keepsCommittedEffects),
+                effects);
     }
 
     private static String computeLogVersion(PinnedCheckpoint checkpoint) {
