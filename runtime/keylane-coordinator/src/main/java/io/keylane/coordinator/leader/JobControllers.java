@@ -83,6 +83,10 @@ final class JobControllers {
     @Nullable
     JobController findController(@Nullable String jobName) {
         List<String> jobNames = listJobNames();
+        // A new cluster has a status before its storage nodes have reported.
+        if (jobName == null ? jobNames.isEmpty() && storage.recovery.isPending() : !jobNames.contains(jobName)) {
+            requireRestoredLog();
+        }
         if (jobName == null && jobNames.size() <= 1) {
             return jobNames.isEmpty() ? null : getController(jobNames.get(0));
         }
@@ -104,8 +108,22 @@ final class JobControllers {
     JobController requireController(@Nullable String jobName) {
         JobController controller = findController(jobName);
         if (controller == null || controller.findJob() == null) {
+            requireRestoredLog();
             throw new IllegalArgumentException("No job has been created yet");
         }
         return controller;
+    }
+
+    /** Returns whether the log has all jobs and savepoints that the storage nodes' backups can restore. */
+    boolean isLogRestored() {
+        return storage.recovery.clusterBackups.isRecordCurrent() && !storage.recovery.isPending();
+    }
+
+    /** Precedes an answer that a job, checkpoint or savepoint does not exist. Commands repeat a request after this exception. */
+    void requireRestoredLog() {
+        if (!isLogRestored()) {
+            throw new IllegalStateException(
+                    "The leader has not restored its log from the storage nodes' backups yet, which takes up to 30 s if one is down");
+        }
     }
 }

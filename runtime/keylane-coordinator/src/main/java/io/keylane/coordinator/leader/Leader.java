@@ -91,7 +91,7 @@ public final class Leader implements MessageHandler {
         this.erasures = new ErasureScheduler(context, storage);
         this.monitors = new JobMonitors(context, storage, registry, coordinators);
         this.controllers = new JobControllers(context, storage);
-        this.lookupSubscribers = new LookupSubscribers(context, controllers, storage.recovery::isPending);
+        this.lookupSubscribers = new LookupSubscribers(context, controllers);
         storage.recovery.clusterBackups.requireBackup();
         listBackedUpJobs()
                 .forEach(job -> controllers.getController(job.name()).backups.requireBackup(job));
@@ -276,6 +276,9 @@ public final class Leader implements MessageHandler {
     /** Returns the oldest {@code limit} checkpoints after {@code after}, or the newest ones if it is null. */
     public CheckpointsResponse listCheckpoints(@Nullable String jobName, @Nullable HistoryPosition after, int limit) {
         JobController controller = controllers.findController(jobName);
+        if (controller == null || controller.findJob() == null) {
+            controllers.requireRestoredLog();
+        }
         String name = controller == null ? "" : controller.jobName;
         return monitors.listCheckpoints(name, after, limit);
     }
@@ -359,6 +362,7 @@ public final class Leader implements MessageHandler {
     }
 
     public List<SavepointLocation> listSavepoints(String jobName) {
+        controllers.requireRestoredLog();
         return context.state.getSavepoints().listErasedLocations(jobName, context.state::findJob);
     }
 

@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.leader.backup.BackupHolders;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
@@ -18,7 +19,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 
 /** Tells readers of state about each committed change of their job. Thread ownership: the main loop. */
 final class LookupSubscribers {
@@ -27,29 +27,32 @@ final class LookupSubscribers {
     private record Subscriber(Subscription subscription, long renewalNanos) {}
 
     private final LeaderContext context;
-    private final BooleanSupplier isRestoringJobs;
     private final JobControllers controllers;
     private final Map<String, Subscriber> subscribers = new TreeMap<>();
 
     /** The jobs that have had a subscriber in this leadership. */
     private final Set<String> subscribedJobNames = new HashSet<>();
 
-    LookupSubscribers(LeaderContext context, JobControllers controllers, BooleanSupplier isRestoringJobs) {
+    LookupSubscribers(LeaderContext context, JobControllers controllers) {
         this.controllers = controllers;
         this.context = context;
-        this.isRestoringJobs = isRestoringJobs;
     }
 
     void handleSubscription(String senderName, Subscription subscription) {
         subscribers.put(senderName, new Subscriber(subscription, context.clock.getNanos()));
         JobRecord job = context.state.findJob(subscription.jobName());
+        if ((job == null || job.lifecycle() instanceof Lifecycle.LogLost)
+                && context.state.findLostJob(subscription.jobName()) != null) {
+            // The lost job returns with its backup, so the reader keeps its view.
+            return;
+        }
         if (job != null) {
             subscribedJobNames.add(job.name());
             if (subscription.needsAlignedEpochs()) {
                 controllers.getController(job.name()).alignEpochsFor(SUBSCRIPTION_TIMEOUT);
             }
             sendNotice(senderName, subscription, job, encodeExpiryWatermarks(job));
-        } else if (!isRestoringJobs.getAsBoolean()) {
+        } else if (controllers.isLogRestored()) {
             var version = new LayoutVersion(context.state.getIdentity().historyId(), 0, 0, 0);
             context.sendMessage(
                     senderName,

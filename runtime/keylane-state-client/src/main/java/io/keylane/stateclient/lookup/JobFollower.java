@@ -168,6 +168,12 @@ final class JobFollower {
         if (view != null && view.getVersion().hasSameJob(notice.version()) && notice.revision() != view.getRevision()) {
             return notice.revision() < view.getRevision();
         }
+        if (view != null
+                && notice.version().historyId() == 0
+                && view.getVersion().historyId() != 0) {
+            // The leader has an empty log, and has not heard the storage nodes.
+            return true;
+        }
         JobNotice latest = latestNotice;
         return latest != null
                 && latest.version().historyId() == notice.version().historyId()

@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
 
 /** Waits for shard moves and prints their progress. The moves continue if the command is interrupted. */
 public final class ShardMoveMonitor {
+    public static final String UNKNOWN_SHARDS_MESSAGE =
+            "The coordinators have yet to account for the data on the storage nodes; see \"keylane status\"";
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration PRINT_INTERVAL = Duration.ofSeconds(2);
 
@@ -27,6 +30,7 @@ public final class ShardMoveMonitor {
     /** Returns when {@code nodeNames} have reported and no shard moves. */
     public ClusterResponse waitUntilBalanced(List<String> nodeNames) {
         return waitUntil(cluster -> cluster.isBalanced()
+                && !cluster.mayHaveUnknownShards()
                 && nodeNames.stream().allMatch(name -> cluster.findNode(name).isPresent()));
     }
 
@@ -64,7 +68,7 @@ public final class ShardMoveMonitor {
 
     private static String describeProgress(ClusterResponse cluster) {
         if (cluster.mayHaveUnknownShards()) {
-            return "The coordinators have yet to account for the data on the storage nodes; see \"keylane status\"";
+            return UNKNOWN_SHARDS_MESSAGE;
         }
         String counts = cluster.storageNodes().stream()
                 .filter(node -> node.isDecommissioned() || node.incomingShardCount() > 0)

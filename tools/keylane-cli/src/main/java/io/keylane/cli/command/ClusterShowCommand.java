@@ -49,6 +49,9 @@ final class ClusterShowCommand implements Callable<Integer> {
                     node.incomingShardCount(),
                     node.outgoingShardCount());
         }
+        if (cluster.mayHaveUnknownShards()) {
+            System.out.println(ShardMoveMonitor.UNKNOWN_SHARDS_MESSAGE + ".");
+        }
         if (!cluster.waitReason().isEmpty()) {
             System.out.printf("Shard moves wait: %s.%n", cluster.waitReason());
         }

@@ -329,9 +329,11 @@ public final class LocalCluster {
         }
         Set<JobState> haltedStates = Set.of(JobState.STOPPED, JobState.FAILED, JobState.FINISHED);
         try {
-            return !createClient(null).describeCluster().jobs().stream()
-                    .filter(job -> isSelectedJob.test(job.name()))
-                    .allMatch(job -> haltedStates.contains(job.jobState()));
+            var cluster = createClient(null).describeCluster();
+            return (cluster.jobs().isEmpty() && cluster.mayHaveUnknownShards())
+                    || !cluster.jobs().stream()
+                            .filter(job -> isSelectedJob.test(job.name()))
+                            .allMatch(job -> haltedStates.contains(job.jobState()));
         } catch (ClusterUnavailableException exception) {
             return true;
         }
