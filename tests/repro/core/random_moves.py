@@ -121,8 +121,8 @@ def test_random_moves(cluster, is_control):
     test = MoveTest(cluster)
     for job in test.jobs:
         if job.name != "model":
-            cluster.run_command("cluster", "add-job", "--dir", cluster.directory, "--job", "model", "--name", job.name, "--workers", 1, "--set", "worker.warm-up=0s",
-                                "--", *job.create_arguments())
+            cluster.run_command("cluster", "add-job", "--dir", cluster.directory, "--job", "model", "--name", job.name, "--workers", 1,
+                                "--set", "worker.warm-up=0s", "--", *job.create_arguments())
         cluster.set_input(10 ** 9, 2000, job.name)
         require_condition(lambda: job.check_output() > KEY_COUNT, 90, "the first round of records")
         cluster.set_input(10 ** 9, OPTIONS.rate, job.name)
