@@ -14,6 +14,8 @@ plus the difference between the key groups' watermarks. The minimum over any par
 | The oldest record, as first planned | An idle key's head keeps records that are up to a short window older than those that other keys have lost. |
 | All input up to the watermark | Each import of 0.4.0 would be incomplete for a whole window. |
 
+[copies-1](copies-1-rolling-state-imported-by-release.md) showed that this bound is wrong after an import of 0.4.0, and replaced it with the second rejected option. The tests and the cost below are those of the former bound.
+
 **Tests.** `ExportedRollingStatesTest.marksInputThatShorterWindowOfEarlierReleaseHasExpired` was the expected failure. `marksExpiredInputOfEarlierReleaseByExportedTtl` got an older node, since its export was that of this bug.
 
 `ReleasedFeatureDataIT.importsExport` failed in CI: it expected complete values from the export of a job that was younger than its window. That export equals one whose shorter window had expired earlier input, so no sound import

@@ -48,13 +48,8 @@ public record JobWatermarks(List<SourcePosition> positions, long[] keyGroupWater
 
     /** Returns the latest event time of which an entry of {@code schema} may have expired, or {@link Long#MIN_VALUE}. */
     public long computeMaxExpiredEventTime(StateSchema schema) {
-        return computeMaxExpiredEventTime(schema, schema.ttlMillis());
-    }
-
-    /** Like {@link #computeMaxExpiredEventTime(StateSchema)}, for entries that had {@code ttlMillis}. */
-    public long computeMaxExpiredEventTime(StateSchema schema, long ttlMillis) {
         long expiry = schema.resolveTtlHistory().computeMaxExpiredTime(computeMaxExpiryWatermark(schema.operator()));
-        return OperatorTiming.subtractDelay(expiry, Math.max(0, ttlMillis - 1));
+        return OperatorTiming.subtractDelay(expiry, Math.max(0, schema.ttlMillis() - 1));
     }
 
     /** Returns watermarks of which none exceeds {@code maxWatermark} minus its operator's input delay in {@code catalog}. */

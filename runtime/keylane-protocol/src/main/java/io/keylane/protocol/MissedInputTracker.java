@@ -58,6 +58,23 @@ public record MissedInputTracker(
         });
     }
 
+    /**
+     * Marks all input up to the expiry watermark in each rolling state that release 0.4.0 has stored. Its import recorded neither its
+     * watermark nor the former TTL, which may have been 1 ms.
+     */
+    public static StateCatalog markUnrecordedExpiry(StateCatalog catalog, JobWatermarks watermarks) {
+        return catalog.mapSchemas(schema -> schema.isRemoved() ? schema : markUnrecordedExpiry(schema, schema.missedInput(), watermarks));
+    }
+
+    /** Likewise for {@code schema}, which continues a state with {@code stored}. */
+    public static StateSchema markUnrecordedExpiry(
+            StateSchema schema, @Nullable MissedInput stored, JobWatermarks watermarks) {
+        return stored == null || stored.sources() != null
+                ? schema
+                : schema.withMissedInput(schema.resolveMissedInput()
+                        .addTimes(TimeRanges.coverPast(watermarks.computeMaxExpiryWatermark(schema.operator()))));
+    }
+
     /** Marks what may have expired in each rolling state of {@code catalog}, before all watermarks fall to {@code maxWatermark}. */
     public static StateCatalog markExpiredInput(StateCatalog catalog, JobWatermarks watermarks, long maxWatermark) {
         return catalog.mapSchemas(schema -> markExpiredInput(

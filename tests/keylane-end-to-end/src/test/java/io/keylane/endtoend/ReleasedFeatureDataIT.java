@@ -11,8 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,9 +23,8 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
     /** The sum of the offsets of the live source, its replay up to the upgrade, and the history, whose lines start at 1. */
     private static final long BACKFILLED_COUNT = FeatureFixtureJob.BACKFILL_END_OFFSET + 400 + 201;
 
-    /** By the first word of its output, the time of each rolling state's earliest node in the export. */
-    private static final Map<String, Long> EARLIEST_ENTRY_MILLIS =
-            Map.of("rolling", 1_700_000_000_980L, "ordered", 1_700_000_000_980L, "backfill", 1_700_000_004_985L);
+    /** The watermark of the export and of the restored savepoints. */
+    private static final long SAVED_WATERMARK = 1_700_000_007_689L;
 
     @BeforeEach
     void extractRelease() throws IOException {
@@ -43,37 +40,7 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
 
     @Test
     void importsExport() throws IOException {
-        loadIntoNewCluster(
-                List.of("--import", fixtureDirectory.resolve("files/export.jsonl")),
-                ReleasedFeatureDataIT::markIncompleteValue);
-
-        // No window of the backfilled state begins after its earliest entry, so only the header shows when it becomes
-        // complete.
-        String export = runInStartDirectory("state export").requireSuccess().output();
-        JsonNode state = AdminJson.MAPPER
-                .readTree(export.lines().findFirst().orElseThrow())
-                .get("rolling_states")
-                .get("backfill/backfilled");
-        assertThat(state.at("/backfill/is_finished").asBoolean())
-                .as("%s", state)
-                .isTrue();
-        assertThat(state.path("max_missed_event_time").asLong())
-                .as("%s", state)
-                .isEqualTo(EARLIEST_ENTRY_MILLIS.get("backfill") - 1);
-        assertThat(state.has("later_missed_times")).as("%s", state).isFalse();
-    }
-
-    /** The export equals one in which a shorter window has expired the records before each rolling state's earliest entry. */
-    private static String markIncompleteValue(String line) {
-        String[] fields = line.split(" ", -1);
-        Long entryMillis = EARLIEST_ENTRY_MILLIS.get(fields[0]);
-        if (entryMillis == null) {
-            return line;
-        }
-        long firstMillis = FeatureFixtureJob.getEventTime(Long.parseLong(fields[1]))
-                - FeatureFixtureJob.LONG_WINDOW.toMillis()
-                + 1;
-        return firstMillis < entryMillis ? line.replace("true", "false") : line;
+        loadIntoNewCluster(List.of("--import", fixtureDirectory.resolve("files/export.jsonl")));
     }
 
     @Test
@@ -103,19 +70,40 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
         return List.of("--encryption-key", fixtureDirectory.resolve("files/savepoint.key"));
     }
 
+    /** Neither an export nor a savepoint of that release says whether an import has lengthened a window. */
     private void loadIntoNewCluster(List<?> options) throws IOException {
-        loadIntoNewCluster(options, UnaryOperator.identity());
-    }
-
-    private void loadIntoNewCluster(List<?> options, UnaryOperator<String> mapExpectedLine) throws IOException {
         Path workingDirectory = Files.createDirectory(fixtureDirectory.resolve("new"));
         Files.copy(fixtureDirectory.resolve("files/history.jsonl"), workingDirectory.resolve("history.jsonl"));
         selectCluster("new");
         List<String> expectedOutput = new ArrayList<>(readExpectedOutput());
         expectedOutput.removeAll(readOutputBeforeSavepoint());
-        expectedOutput.replaceAll(mapExpectedLine);
+        expectedOutput.replaceAll(ReleasedFeatureDataIT::markIncompleteValue);
 
         continueJob(options, expectedOutput);
+
+        // No window begins after the watermark, so only the header shows when the states become complete.
+        String export = runInStartDirectory("state export").requireSuccess().output();
+        JsonNode states = AdminJson.MAPPER
+                .readTree(export.lines().findFirst().orElseThrow())
+                .get("rolling_states");
+        assertThat(states.get("backfill/backfilled").at("/backfill/is_finished").asBoolean())
+                .as("%s", states)
+                .isTrue();
+        assertThat(states).hasSize(3).allSatisfy(state -> {
+            assertThat(state.path("max_missed_event_time").asLong()).isEqualTo(SAVED_WATERMARK);
+            assertThat(state.has("later_missed_times")).isFalse();
+        });
+    }
+
+    private static String markIncompleteValue(String line) {
+        String[] fields = line.split(" ", -1);
+        if (!List.of("rolling", "ordered", "backfill").contains(fields[0])) {
+            return line;
+        }
+        long firstMillis = FeatureFixtureJob.getEventTime(Long.parseLong(fields[1]))
+                - FeatureFixtureJob.LONG_WINDOW.toMillis()
+                + 1;
+        return firstMillis <= SAVED_WATERMARK ? line.replace("true", "false") : line;
     }
 
     private void continueJob(List<?> options, List<String> expectedOutput) {

@@ -108,7 +108,7 @@ final class LookupSubscribers {
         LayoutVersion version = getVersion(job);
         JobLayout layout = version.equals(subscription.knownVersion())
                 ? null
-                : new JobLayout(job.instanceId(), job.storedCatalog(), job.placement());
+                : new JobLayout(job.instanceId(), job.resolveStoredCatalog(), job.placement());
         ShardCommits commits =
                 new ShardCommits(job.getCompleted(), job.recoveryPoint().computeShardLeads());
         context.sendJobMessage(

@@ -23,7 +23,7 @@ public final class CatalogPlanner {
     private CatalogPlanner() {}
 
     public static StateCatalog planCatalog(JobRecord job, Attempt attempt, List<StateSchema> declared, long nowMillis) {
-        StateCatalog stored = job.storedCatalog();
+        StateCatalog stored = job.resolveStoredCatalog();
         StateCatalog catalog = stored.withSchemas(declared, job.recoveryPoint()::computeMaxExpiryWatermark);
         if (!job.getCompleted().equals(CheckpointId.INITIAL) || job.isImported()) {
             JobWatermarks watermarks = job.recoveryPoint().getWatermarks();

@@ -15,6 +15,7 @@ import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.ControlMessage.Takeover;
 import java.util.List;
 import java.util.Objects;
+import io.keylane.protocol.MissedInputTracker;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,6 +159,13 @@ public record JobRecord(
     public List<SourcePosition> listCheckpointedPositions() {
         RecoveryPoint point = recoveryPoint.withoutSources(listUncheckpointedSources());
         return (attempt.workers().isEmpty() ? point : point.withRemovalsOf(attempt)).positions();
+    }
+
+    /** Returns {@code storedCatalog} with the input that an import of release 0.4.0 may have omitted from its rolling states. */
+    public StateCatalog resolveStoredCatalog() {
+        return isImported
+                ? MissedInputTracker.markUnrecordedExpiry(storedCatalog, recoveryPoint.getWatermarks())
+                : storedCatalog;
     }
 
     /** Returns the message that starts the attempt. Valid until the attempt has completed a checkpoint. */

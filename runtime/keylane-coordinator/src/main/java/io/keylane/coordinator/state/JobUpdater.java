@@ -190,7 +190,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         editProgress = commit.progress();
         if (commit.maxWatermark() != null) {
             storedCatalog = MissedInputTracker.markExpiredInput(
-                    storedCatalog, recoveryPoint.getWatermarks(), commit.maxWatermark());
+                    job.resolveStoredCatalog(), recoveryPoint.getWatermarks(), commit.maxWatermark());
             catalog = storedCatalog;
         }
         recoveryPoint = recoveryPoint.advanceTo(commit, storedCatalog);

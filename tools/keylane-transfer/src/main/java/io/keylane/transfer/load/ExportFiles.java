@@ -21,7 +21,6 @@ import io.keylane.transfer.state.EntryParser;
 import io.keylane.transfer.state.ExportHeader;
 import io.keylane.transfer.state.ExportedKeyFormats;
 import io.keylane.transfer.state.ExportedRollingStates;
-import io.keylane.transfer.state.ExportedTtls;
 import io.keylane.transfer.state.ImportOptions;
 import io.keylane.transfer.state.ImportedWatermarks;
 import io.keylane.transfer.state.JsonLine;
@@ -100,11 +99,9 @@ public final class ExportFiles implements ImportSource {
         StateCatalog declared = StateCatalog.EMPTY.withSchemas(
                 ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));
         formats = header.adaptFormats(StateFormat.listFormats(graph, declared));
-        var ttls = new ExportedTtls(header, formats);
-        readTtls(files, ttls);
         catalog = ExportedRollingStates.markMissedInput(
-                header, ttls, graph, declared, options, System.currentTimeMillis());
-        repeatableCatalog = ExportedRollingStates.markMissedInput(header, ttls, graph, declared, options, 0);
+header, graph, declared, options, System.currentTimeMillis());
+        repeatableCatalog = ExportedRollingStates.markMissedInput(header, graph, declared, options, 0);
         expectedEntries = new ExpectedEntries(
                 Objects.requireNonNullElse(header.entryCount(), 0L), header.findEntryChecksum(formats));
 
@@ -309,21 +306,6 @@ public final class ExportFiles implements ImportSource {
                 chunk.position(),
                 chunk.length(),
                 hashes.build().toArray());
-    }
-
-    private static void readTtls(List<Path> files, ExportedTtls ttls) throws IOException {
-        try (var allChunks = new LineChunks(files)) {
-            for (LineChunks.Chunk chunk; ttls.needsLines() && (chunk = allChunks.readChunk()) != null; ) {
-                JsonLine line = new JsonLine(chunk.bytes(), chunk.length());
-                try {
-                    while (line.readNextLine()) {
-                        ttls.addLine(line);
-                    }
-                } catch (IllegalArgumentException exception) {
-                    throw chunk.describeFailure(line.getStart(), String.valueOf(exception.getMessage()));
-                }
-            }
-        }
     }
 
     private static HeaderFile findHeader(List<Path> files) throws IOException {

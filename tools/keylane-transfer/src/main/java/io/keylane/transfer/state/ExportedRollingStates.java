@@ -96,7 +96,6 @@ public final class ExportedRollingStates {
      */
     public static StateCatalog markMissedInput(
             ExportHeader header,
-            ExportedTtls ttls,
             JobGraph graph,
             StateCatalog catalog,
             ImportOptions options,
@@ -112,11 +111,13 @@ public final class ExportedRollingStates {
             if (entry == null || schema.missedInput() == null) {
                 return schema;
             }
-            long expiredTime = lacksExpiredTime(header, schema)
-                    ? ttls.computeMaxExpiredEventTime(schema, watermarks)
-                    : Objects.requireNonNullElse(entry.maxExpiredEventTime, Long.MIN_VALUE);
             return MissedInputTracker.markExpiredInput(
-                    catalog, applyEntry(schema, entry), watermarks, expiredTime, maxWatermark);
+                    catalog,
+                    // An export does not say whether an import has created its job.
+                    MissedInputTracker.markUnrecordedExpiry(applyEntry(schema, entry), entry.toMissedInput(), watermarks),
+                    watermarks,
+                    Objects.requireNonNullElse(entry.maxExpiredEventTime, Long.MIN_VALUE),
+                    maxWatermark);
         });
         return new MissedInputTracker(watermarks, header.maxOutOfOrderness(), nowMillis)
                 .markMissedInput(
@@ -129,13 +130,6 @@ public final class ExportedRollingStates {
                             return header.checkpoint() == null ? MissedInput.NONE : null;
                         },
                         graph.listSourceNames());
-    }
-
-    /** Returns whether release 0.4.0 has exported the rolling state. It listed neither its sources nor what had expired. */
-    static boolean lacksExpiredTime(ExportHeader header, StateSchema schema) {
-        Map<String, Entry> entries = Objects.requireNonNullElse(header.rollingStates(), Map.of());
-        Entry entry = schema.missedInput() == null ? null : entries.get(formatName(schema));
-        return entry != null && entry.sources == null && entry.maxExpiredEventTime == null;
     }
 
     private static StateSchema applyEntry(StateSchema schema, Entry entry) {

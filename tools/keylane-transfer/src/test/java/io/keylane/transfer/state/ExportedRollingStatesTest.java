@@ -1,7 +1,6 @@
 package io.keylane.transfer.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,7 +15,6 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.TimeRanges;
-import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.load.ExportFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -102,35 +100,23 @@ class ExportedRollingStatesTest {
         }
     }
 
-    /** The head has a record at 450, a node has the earliest unexpired time, and the importing version has a TTL of 1000 ms. */
-    @ParameterizedTest(name = "exportedTtlMillis={0}")
-    @ValueSource(longs = {100, 1000, 3000})
-    void marksExpiredInputOfEarlierReleaseByExportedTtl(long ttlMillis) throws IOException {
-        String lines = "\n{'operator':'op','key':1,'state':'features-nodes','map_key':1,'value':'','expiry':501}\n"
-                + HEAD_LINE.formatted(450 + ttlMillis - 1);
-
-        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + lines)))
-                .isEqualTo(500 - ttlMillis + 1);
-    }
-
-    /** The window grew from 50 to 1000 ms at a watermark of up to 498, so the records up to 449 may have expired. */
-    @Test
-    void marksInputThatShorterWindowOfEarlierReleaseHasExpired() throws IOException {
-        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + "\n" + HEAD_LINE.formatted(1449))))
-                .isEqualTo(449);
-    }
-
     /** An import of that release has lengthened the window at 490, after the records up to 440 had expired. Then a record at 100 arrived. */
-    @KnownIssue("copies-1: release 0.4.0 has not recorded what had expired before its own import.")
     @Test
-    void failsToMarkInputThatExpiredBeforeImportOfEarlierRelease() throws IOException {
+    void marksInputThatExpiredBeforeImportOfEarlierRelease() throws IOException {
         String lines = "\n{'operator':'op','key':1,'state':'features-nodes','map_key':1,'value':'','expiry':1099}\n"
                 + HEAD_LINE.formatted(1449);
 
-        long maxMissedTime = computeMaxMissedTime(importState(exportAsEarlierRelease() + lines));
+        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + lines))).isEqualTo(500);
+    }
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(maxMissedTime).isGreaterThanOrEqualTo(440));
+    /** This release has exported a savepoint of release 0.4.0, and knows only its last TTL. */
+    @Test
+    void marksAllInputOfStateThatEarlierReleaseHasStored() throws IOException {
+        StateCatalog catalog = TestExports.createCatalog(ROLLING_JOB)
+                .mapSchemas(schema -> schema.missedInput() == null ? schema : schema.withMissedInput(MissedInput.NONE));
+
+        assertThat(computeMaxMissedTime(importState(TestExports.exportHeader(catalog, WATERMARKS))))
+                .isEqualTo(500);
     }
 
     @Test

@@ -163,7 +163,7 @@ public final class PinLeases {
                 job.attempt().streamCount(),
                 point.checkpoint(),
                 point.positions(),
-                job.storedCatalog(),
+                job.resolveStoredCatalog(),
                 job.placement(),
                 point.keyGroupWatermarks(),
                 point.getEventTime(),
