@@ -18,4 +18,4 @@ They admit the worker if the partition has ended, or if the same version has had
 
 **Tests.** `BoundedTopicTest`, `StoredPositionTest`, and `tests/repro/inputs/worker_restart_after_changed_topics.py`.
 
-**Cost.** A source that wraps a bounded one must keep the ranges or the start offsets of its partitions, or a version can [omit a forgotten partition](verdict-1-forgotten-end-offset.md).
+**Cost.** A source that wraps a bounded one must keep the ranges or the start offsets of its partitions, or an addition can still [stop its job](verdict-1-forgotten-end-offset.md).

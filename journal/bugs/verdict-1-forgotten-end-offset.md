@@ -15,8 +15,12 @@
 It is now `PartitionOffset.UNDECLARED_END_OFFSET`, from which each constructor restores the undeclared end. `BoundedTopicTest.marksPartitionWithoutEndOffsetBehindWrapperThatDropsRanges` failed without that.
 `StoredPositionTest.refusesForgottenPartitionOfNewVersionBehindWrapperThatDropsRanges` replaces the expected failure. Neither runs real processes.
 
-**Open.** A wrapper that also replaces the start offset passes on only the partition's number and identity. The source could still throw, as in 0.4.0, but it cannot tell a forgotten partition from an added one, so endpoints-7 would return.
-The upgrade steps ask wrappers to keep the range. `StoredPositionTest.failsToRefuseForgottenPartitionBehindWrapperThatReplacesStartOffsets` is the expected failure.
+**Third fix.** A wrapper that also replaces the start offset passes on only the partition's number and identity. But each wrapper must forward `setAlignment`, and the worker knows what it has registered.
+`ReaderAlignment.permitsUndeclaredEnd` is true only for a partition that the worker registered with `UNDECLARED_END`, so that the coordinators have decided, or that was added after the worker's start.
+For any other partition without an end offset, `KafkaSource.openReader` stops the job before the partition can end. A second model's review of the second fix found only variants of this case: a wrapper that caps or shifts the offset.
+`BoundedTopicTest.refusesReaderOfPartitionWhoseUndeclaredEndWasHidden` replaces the expected failure, since the coordinators cannot see this case. `tests/repro/inputs/wrapper_hides_forgotten_partition.py` runs it on real processes.
+
+Behind such a wrapper, a worker that starts after an addition and before the added partition has ended stops the job too, until `endAtOffsets` names it. Release 0.4.0 refused each worker after an addition.
 
 **Wrong guess.** A first version passed the unknown offset to the sampler of moved keys too. By the code, a restarted worker could then report other boundaries for a hybrid source than its peers.
 

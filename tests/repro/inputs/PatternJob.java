@@ -1,4 +1,5 @@
 import io.keylane.api.*;
+import io.keylane.api.connector.*;
 import io.keylane.api.function.*;
 import io.keylane.api.serialization.*;
 import io.keylane.api.state.*;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 
 /**
  * Counts the records of each key in the topics "input-.*", and writes "COUNT/VALUE" to the topics "first" and "second".
- * Arguments: the bootstrap servers, and "TOPIC=OFFSET,OFFSET,..." for each topic with end offsets.
+ * Arguments: the bootstrap servers, and "TOPIC=OFFSET,OFFSET,..." for each topic with end offsets. "wrapped" hides the ranges and start offsets.
  */
 public final class PatternJob implements Job {
     record Event(String key, String value) {}
@@ -27,8 +28,7 @@ public final class PatternJob implements Job {
     public void defineGraph(JobGraph graph, List<String> arguments) {
         KafkaCluster kafka = KafkaCluster.builder(arguments.get(0)).build();
         DataStream<Event> results = KafkaTopics.readTopics(graph, "input", KafkaTopics.findTopics(kafka, Pattern.compile("input-.*")),
-                        topic -> createSource(kafka, topic, arguments).decodeRecords(record ->
-                                new Event(new String(record.key(), StandardCharsets.UTF_8), new String(record.value(), StandardCharsets.UTF_8))))
+                        topic -> createSource(kafka, topic, arguments))
                 .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
                 .process("counter", new Counter());
         for (String topic : List.of("first", "second")) {
@@ -40,7 +40,7 @@ public final class PatternJob implements Job {
         }
     }
 
-    private static KafkaSource createSource(KafkaCluster kafka, String topic, List<String> arguments) {
+    private static Source<Event> createSource(KafkaCluster kafka, String topic, List<String> arguments) {
         var builder = KafkaSource.builder(kafka, topic);
         for (String argument : arguments) {
             if (argument.startsWith(topic + "=")) {
@@ -51,7 +51,36 @@ public final class PatternJob implements Job {
                 builder.endAtOffsets(endOffsets);
             }
         }
-        return builder.build();
+        Source<Event> source = builder.build().decodeRecords(record ->
+                new Event(new String(record.key(), StandardCharsets.UTF_8), new String(record.value(), StandardCharsets.UTF_8)));
+        return arguments.contains("wrapped") ? new ZeroStartSource(source) : source;
+    }
+
+    record ZeroStartSource(Source<Event> source) implements Source<Event> {
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return source.discoverPartitions().stream().map(found -> new PartitionOffset(found.partition(), found.identity(), 0)).toList();
+        }
+
+        @Override
+        public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
+            return source.discoverBoundaries(identity, partitionCount);
+        }
+
+        @Override
+        public KeyMovement discoverKeyMovement() {
+            return source.discoverKeyMovement();
+        }
+
+        @Override
+        public void setAlignment(ReaderAlignment alignment) {
+            source.setAlignment(alignment);
+        }
+
+        @Override
+        public SourceReader<Event> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            return source.openReader(partitions, wakeUp);
+        }
     }
 
     static final class Counter implements KeyedFunction<String, Event, Event> {

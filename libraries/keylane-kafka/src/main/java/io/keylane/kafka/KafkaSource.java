@@ -378,6 +378,14 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                                     + " must forward discoverKeyMovement, discoverBoundaries and setAlignment")
                             .formatted(topic));
         }
+        for (PartitionOffset start : partitions) {
+            if (lacksEndOffset(start.partition()) && !current.permitsUndeclaredEnd(start.partition())) {
+                throw new ConnectorException(
+                        ("endOffsets=%s lacks partition=%d of topic '%s'; an offset of 0 omits it. To tolerate a partition that is added"
+                                        + " while the job runs, the source that wraps this one must keep the range of each PartitionOffset")
+                                .formatted(endOffsets, start.partition(), topic));
+            }
+        }
         if (current.getPartitionCounts().size() == 1) {
             return new KafkaReader(identifiedTopic, List.copyOf(partitions), current, wakeUp);
         }

@@ -656,6 +656,7 @@ class AddedPartitionTest extends BrokerFixture {
         final List<Integer> partitionCounts;
         volatile boolean hasAddedPartitions;
         boolean isFinished;
+        int firstPermittedPartition;
         List<Long> offsetLimits = List.of();
         MergeProgress progress = MergeProgress.INITIAL;
 
@@ -676,6 +677,11 @@ class AddedPartitionTest extends BrokerFixture {
         @Override
         public long getOffsetLimit(int partition) {
             return offsetLimits.isEmpty() ? Long.MAX_VALUE : offsetLimits.get(partition);
+        }
+
+        @Override
+        public boolean permitsUndeclaredEnd(int partition) {
+            return partition >= firstPermittedPartition;
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.HybridSource;
 import io.keylane.api.connector.OffsetRange;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.keylane.api.connector.ConnectorException;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A topic with 5 records in each of three partitions, which end at offsets 2, 5 and 6. */
@@ -115,6 +117,33 @@ class BoundedTopicTest extends BrokerFixture {
                         .map(found -> new PartitionOffset(found.partition(), found.identity(), found.offset()))
                         .map(PartitionOffset::getEndOffset)
                         .containsExactly(OffsetRange.NO_END, OffsetRange.NO_END, OffsetRange.UNDECLARED_END));
+    }
+
+    /** A wrapper has dropped the ranges and replaced the start offsets. A hybrid source has one partition of history. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesReaderOfPartitionWhoseUndeclaredEndWasHidden(boolean isHybrid) {
+        source = KafkaSource.builder(cluster, topic)
+                .endAtOffsets(Map.of(0, 2L, 1, 0L))
+                .build();
+        var outerSource = isHybrid
+                ? HybridSource.create(HybridSource.createFinishedHistory(1), source, List.of(0L, 0L, 0L))
+                : source;
+        List<PartitionOffset> starts = outerSource.discoverPartitions().stream()
+                .skip(isHybrid ? 1 : 0)
+                .map(found -> new PartitionOffset(found.partition(), found.identity(), 0))
+                .toList();
+        int partitionCount = isHybrid ? 4 : 3;
+        var alignment = new ManualAlignment(List.of(partitionCount));
+        outerSource.setAlignment(alignment);
+
+        alignment.firstPermittedPartition = partitionCount - 1;
+        outerSource.openReader(starts, () -> {}).close();
+        alignment.firstPermittedPartition = partitionCount;
+
+        assertThatThrownBy(() -> outerSource.openReader(starts, () -> {}).close())
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining("lacks partition=2");
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.keylane.coordinator;
 
 import static io.keylane.coordinator.ScriptedWorker.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionBoundary;
@@ -18,7 +17,6 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
-import io.keylane.testsupport.KnownIssue;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -76,17 +74,6 @@ final class StoredPositionTest {
         ScriptedWorker next = startVersion(wrapLastPartition(PartitionOffset.UNDECLARED_END_OFFSET));
 
         assertThat(next.refusal).contains("lack partition=3");
-    }
-
-    @KnownIssue("verdict-1: without its range and its start offset, a forgotten partition equals any other.")
-    @Test
-    void failsToRefuseForgottenPartitionBehindWrapperThatReplacesStartOffsets() {
-        startVersion(worker -> {});
-
-        ScriptedWorker next = startVersion(wrapLastPartition(0));
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(next.refusal).contains("partition=3"));
     }
 
     @Test

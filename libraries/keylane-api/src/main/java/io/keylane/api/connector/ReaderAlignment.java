@@ -32,6 +32,14 @@ public interface ReaderAlignment {
         return Long.MAX_VALUE;
     }
 
+    /**
+     * Returns whether a bounded source may end {@code partition} unread because it has no end offset for it. That is false if the
+     * partition existed at the worker's start, and a wrapper hid its {@link OffsetRange#UNDECLARED_END} from the coordinators.
+     */
+    default boolean permitsUndeclaredEnd(int partition) {
+        return true;
+    }
+
     /** Requests an attempt that reads the added partitions. Until then, no reader may emit a record that is newer than they are. */
     void reportAddedPartitions();
 

@@ -20,6 +20,11 @@ record RenumberedAlignment(ReaderAlignment alignment, int firstPartition) implem
     }
 
     @Override
+    public boolean permitsUndeclaredEnd(int partition) {
+        return alignment.permitsUndeclaredEnd(firstPartition + partition);
+    }
+
+    @Override
     public void reportAddedPartitions() {
         alignment.reportAddedPartitions();
     }

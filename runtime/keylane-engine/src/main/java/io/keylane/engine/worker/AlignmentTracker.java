@@ -6,6 +6,7 @@ import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.message.ControlMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class AlignmentTracker implements ReaderAlignment {
     private final List<Integer> partitionCounts;
     private final AlignmentPlan plan;
+    private final Set<Integer> unmarkedPartitions;
     private volatile @Nullable MergeProgress mergeProgress;
     private volatile boolean hasBacklog;
     private volatile boolean hasAddedPartitions;
@@ -24,12 +26,14 @@ final class AlignmentTracker implements ReaderAlignment {
     /** A later attempt starts beyond the aligned records only once this epoch has completed. */
     private long finishedEpoch = Long.MAX_VALUE;
 
-    AlignmentTracker(List<Integer> partitionCounts, AlignmentPlan plan) {
+    /** See {@link PreparedJob#listUnmarkedPartitions}. */
+    AlignmentTracker(List<Integer> partitionCounts, AlignmentPlan plan, Set<Integer> unmarkedPartitions) {
+        this.unmarkedPartitions = unmarkedPartitions;
         this.plan = plan;
         this.partitionCounts = partitionCounts;
     }
 
-    static AlignmentTracker forSource(String source, ControlMessage.Assignment assignment) {
+    static AlignmentTracker forSource(String source, ControlMessage.Assignment assignment, PreparedJob job) {
         List<Integer> counts =
                 new ArrayList<>(assignment.formerPartitionCounts().getOrDefault(source, List.of()));
         AlignmentPlan plan = assignment.getAlignment(source);
@@ -38,7 +42,7 @@ final class AlignmentTracker implements ReaderAlignment {
                 .count());
         counts.removeIf(count -> count >= readCount);
         counts.add(readCount);
-        return new AlignmentTracker(List.copyOf(counts), plan);
+        return new AlignmentTracker(List.copyOf(counts), plan, job.listUnmarkedPartitions(source));
     }
 
     @Override
@@ -49,6 +53,11 @@ final class AlignmentTracker implements ReaderAlignment {
     @Override
     public long getOffsetLimit(int partition) {
         return plan.getOffsetLimit(partition);
+    }
+
+    @Override
+    public boolean permitsUndeclaredEnd(int partition) {
+        return !unmarkedPartitions.contains(partition);
     }
 
     /** Before a boundary, the readers also report the partitions that begin at it. */

@@ -156,7 +156,7 @@ final class Attempt {
         } else {
             context.job()
                     .alignSources(source -> alignments.computeIfAbsent(
-                            source, unused -> AlignmentTracker.forSource(source, assignment)));
+                            source, unused -> AlignmentTracker.forSource(source, assignment, context.job())));
         }
 
         components.groups.forEach(TaskGroup::start);

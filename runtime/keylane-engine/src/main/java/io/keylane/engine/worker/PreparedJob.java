@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import io.keylane.api.connector.OffsetRange;
 import java.util.stream.Collectors;
 
 /**
@@ -187,6 +188,20 @@ public record PreparedJob(
                 .filter(entry -> entry.getValue().compareTo(minMovement) >= 0)
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Returns the partitions of {@code source} that the worker has found at its start, except those with an undeclared end. */
+    Set<Integer> listUnmarkedPartitions(String source) {
+        Set<Integer> partitions = startPositions.stream()
+                .filter(position -> position.source().equals(source))
+                .map(SourcePosition::partition)
+                .collect(Collectors.toCollection(HashSet::new));
+        sources.stream()
+                .filter(declared -> declared.name().equals(source))
+                .flatMap(declared -> declared.ranges().stream())
+                .filter(declared -> declared.range().endOffset() == OffsetRange.UNDECLARED_END)
+                .forEach(declared -> partitions.remove(declared.partition()));
+        return partitions;
     }
 
     /** Passes an alignment to each source whose keys move. No task may be running. */

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.AlignmentPlan;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class AlignmentTrackerTest {
-    private final AlignmentTracker tracker = new AlignmentTracker(List.of(2, 3), AlignmentPlan.NONE);
+    private final AlignmentTracker tracker = new AlignmentTracker(List.of(2, 3), AlignmentPlan.NONE, Set.of());
 
     @Test
     void reportsFinishOnlyAfterLaterCheckpoint() {

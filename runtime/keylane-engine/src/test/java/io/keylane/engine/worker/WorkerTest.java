@@ -438,6 +438,18 @@ class WorkerTest {
     }
 
     @Test
+    void permitsUndeclaredEndOnlyIfRegisteredOrPartitionIsAdded() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(job.alignment.permitsUndeclaredEnd(0)).isFalse();
+        assertThat(job.alignment.permitsUndeclaredEnd(1)).isTrue();
+        job.startOffset = PartitionOffset.UNDECLARED_END_OFFSET;
+        assertThat(PreparedJob.prepareJob(job, List.of(), 1).listUnmarkedPartitions("input")).isEmpty();
+    }
+
+    @Test
     void registersAddedPartitionsOnlyWithTheirBoundaries() {
         startCluster(1, WorkerSettings.createDefault(LIMITS));
         coordinator.startAttempt(2);
