@@ -12,15 +12,24 @@ A mirror has other offsets, so a restore on one dropped the skips. A portable sa
 `findOffset` would read the mirror to its end for each skip, in search of duplicates, so `Source.findRecord` omits that check. An offset without a record, such as a transaction marker, gets no fingerprint, which would identify the preceding record.
 
 Each skipped record expires in the original at last, so a schedule then lost its fingerprint. A savepoint now keeps those of its base, and a round those of [any in its parent](erasures-2-schedule-loses-fingerprint-of-skip.md), also after a key's rotation
-(`translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint`, which does not cover the writer's part).
+(`translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint`).
 
-**What remains.** Nothing identifies the record if the savepoint is not portable, or the original lost it before the first portable one (`failsToTranslateSkipOfExpiredRecord`). The restore names such a skip, and continues.
-Offsets cannot be counted back, because the original's markers and aborted records have expired too. A hash from the time of the skip would help. It was not built: each job, with a mirror or not, would then keep
-an unencrypted hash of a card's record in the coordinators' logs and in all savepoints and exports, where no erasure by key finds it. `--portable` is the operator's consent to such hashes.
-Refusing the restore would block a region's recovery for a record that the mirror has usually lost too.
-A second model accepted that argument only for savepoints that are not portable, so the other case stays a known issue. Two options are untried: store the record's timestamp and its index among equal ones, which needs no hash; or refuse only the backfill.
+**A record that nothing identifies.** The savepoint may not be portable, or the original may have lost the record before the first portable one. Offsets cannot be counted back, because the original's markers and aborted records have expired too.
+The restore now keeps such a skip with an unknown offset and an `endOffset` that follows its record. A backfill that starts below that is suspended: its state stays incomplete, the live input continues, and `status` names the offset.
+A portable savepoint bisects for the first position that the original still identifies, to within 1% of the retained input, and later ones keep that fingerprint. Without one, the bound is the restored position. A running replay that has passed the record lowers it.
+If the mirror lacks that later record too, the skip ends, as it does if the mirror lacks an identified record. That assumes retention; a mirror that compaction has changed can still have the earlier record.
+
+| Rejected, and not built | Why |
+|---|---|
+| A hash from the time of the skip | Each job would keep an unencrypted hash of a card's record in the coordinators' logs and all savepoints, where no erasure by key finds it. |
+| The record's timestamp and index | Without a hash, a duplicate in the mirror would select another record. The skips of 0.4.0 have neither. |
+| Refusing the restore | It would block a region's recovery for a record that the mirror has usually lost too. |
+| The restored position as the only bound | One skip of any age would block each backfill from before the recovery. |
+
 A backfill's history is other input, and needs its own skip.
 
-**Tests.** `BackfillTest.omitsRecordThatLiveSourceHasSkipped`, `StoredPositionTest.keepsSkipInRestore`, `ExportOriginTest`, `OffsetTranslationTest.translatesPassedAndPendingSkips`.
+**Tests.** `BackfillTest.omitsRecordThatLiveSourceHasSkipped`, `StoredPositionTest.keepsSkipInRestore`, `ExportOriginTest`, `OffsetTranslationTest.translatesPassedAndPendingSkips`, `boundsSkipOfExpiredRecord` (the former expected failure), `BackfillSuspensionTest`,
+and `tests/repro/inputs/mirror_backfill_of_expired_skip.py`.
 
 **Cost.** The record is counted as skipped in both sources. The manifest and the header have a further field. A portable savepoint computes two fingerprints per skip, and its restore searches for one.
+The bisection adds a fingerprint per step. A mirror with a longer retention cannot supply a backfill before the bound, even if it has lost the skipped record.

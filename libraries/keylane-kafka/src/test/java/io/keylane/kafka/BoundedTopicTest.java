@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.HybridSource;
 import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionOffset;
@@ -17,7 +18,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.keylane.api.connector.ConnectorException;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A topic with 5 records in each of three partitions, which end at offsets 2, 5 and 6. */

@@ -46,7 +46,8 @@ final class ImportedRollingStateTest {
                 "restored",
                 watermarks.length,
                 pin.positions(),
-                pin.catalog().mapSchemas(schema -> schema.missedInput() == null ? schema : schema.withMissedInput(stored)),
+                pin.catalog()
+                        .mapSchemas(schema -> schema.missedInput() == null ? schema : schema.withMissedInput(stored)),
                 true,
                 null,
                 pin.formerPartitionCounts(),

@@ -63,7 +63,8 @@ public record MissedInputTracker(
      * watermark nor the former TTL, which may have been 1 ms.
      */
     public static StateCatalog markUnrecordedExpiry(StateCatalog catalog, JobWatermarks watermarks) {
-        return catalog.mapSchemas(schema -> schema.isRemoved() ? schema : markUnrecordedExpiry(schema, schema.missedInput(), watermarks));
+        return catalog.mapSchemas(
+                schema -> schema.isRemoved() ? schema : markUnrecordedExpiry(schema, schema.missedInput(), watermarks));
     }
 
     /** Likewise for {@code schema}, which continues a state with {@code stored}. */

@@ -1,7 +1,25 @@
 package io.keylane.protocol;
 
-/** A source record that the job does not process, because a command named it at {@code epochMillis}. */
-public record SkippedRecord(String source, int partition, long offset, long epochMillis) {
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source record that the job does not process, because a command named it at {@code epochMillis}.
+ *
+ * @param offset {@link #UNKNOWN_OFFSET} if a restore on a mirror could not locate the record, which the job had passed
+ * @param endOffset null unless {@code offset} is unknown; the record precedes it
+ */
+public record SkippedRecord(
+        String source,
+        int partition,
+        long offset,
+        long epochMillis,
+        @Nullable Long endOffset) {
+    public static final long UNKNOWN_OFFSET = -1;
+
+    public SkippedRecord(String source, int partition, long offset, long epochMillis) {
+        this(source, partition, offset, epochMillis, null);
+    }
+
     public boolean isInPartition(SourcePosition position) {
         return source.equals(position.source()) && partition == position.partition();
     }
@@ -11,6 +29,7 @@ public record SkippedRecord(String source, int partition, long offset, long epoc
     }
 
     public String describeLocation() {
-        return "source='%s', partition=%d, offset=%d".formatted(source, partition, offset);
+        return "source='%s', partition=%d, %s"
+                .formatted(source, partition, endOffset == null ? "offset=" + offset : "before offset=" + endOffset);
     }
 }

@@ -4,6 +4,7 @@ import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.LogReplay;
+import io.keylane.protocol.MissedInputTracker;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
@@ -15,7 +16,6 @@ import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.ControlMessage.Takeover;
 import java.util.List;
 import java.util.Objects;
-import io.keylane.protocol.MissedInputTracker;
 import org.jspecify.annotations.Nullable;
 
 /**

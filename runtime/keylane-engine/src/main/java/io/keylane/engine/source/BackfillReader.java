@@ -76,7 +76,8 @@ final class BackfillReader extends ForwardingReader<Object> {
                                 read.name(),
                                 skipped.partition() - historyCount,
                                 skipped.offset(),
-                                skipped.epochMillis())
+                                skipped.epochMillis(),
+                                skipped.endOffset())
                         : skipped)
                 .toList();
     }

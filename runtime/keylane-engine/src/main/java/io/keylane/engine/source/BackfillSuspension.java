@@ -2,11 +2,13 @@ package io.keylane.engine.source;
 
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,23 @@ public final class BackfillSuspension {
             return false;
         }
         cause = isRejection ? failure : new Failure(true, failure.message(), source, -1, -1);
+        return true;
+    }
+
+    /** Returns whether a reader at {@code start} may reach one of {@code skippedRecords} whose offset is unknown, and then records that. */
+    boolean suspendIfSkipIsUnlocated(SourcePosition start, List<SkippedRecord> skippedRecords) {
+        long endOffset = skippedRecords.stream()
+                .filter(skipped -> skipped.isInPartition(start))
+                .flatMap(skipped -> Stream.ofNullable(skipped.endOffset()))
+                .reduce(0L, Math::max);
+        if (start.hasEnded() || start.offset() >= endOffset) {
+            return false;
+        }
+        String message =
+                ("partition=%d is at offset=%d, and may reach a skipped record that the restore on a mirror could not locate."
+                                + " The state needs a new name, and a start offset of at least %d in that partition")
+                        .formatted(start.partition(), start.offset(), endOffset);
+        cause = new Failure(true, message, start.source(), -1, -1);
         return true;
     }
 

@@ -168,8 +168,7 @@ public final class SourceDriver {
             return;
         }
         for (SourceInput input : inputs) {
-            if (input.backfillRate > 0
-                    && backfillSuspension.suspendIfReplaced(input.operation.name(), assignment.partitions())) {
+            if (input.backfillRate > 0 && suspendUnreadableBackfill(input)) {
                 input.reader = new EmptyReader();
                 continue;
             }
@@ -185,6 +184,14 @@ public final class SourceDriver {
                     () -> reader.getGeneration(start.partition()));
         }
         unreadInputs.forEach(input -> input.startPreview(loop, wakeUp));
+    }
+
+    private boolean suspendUnreadableBackfill(SourceInput input) {
+        List<SkippedRecord> skippedRecords =
+                BackfillReader.listSkippedRecords(input.operation, assignment.skippedRecords());
+        return backfillSuspension.suspendIfReplaced(input.operation.name(), assignment.partitions())
+                || input.partitions.values().stream()
+                        .anyMatch(state -> backfillSuspension.suspendIfSkipIsUnlocated(state.start, skippedRecords));
     }
 
     /** Returns whether the job's functions are running on a record that is not being processed. */

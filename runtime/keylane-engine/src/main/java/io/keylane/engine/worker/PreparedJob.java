@@ -5,6 +5,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
@@ -27,7 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
-import io.keylane.api.connector.OffsetRange;
 import java.util.stream.Collectors;
 
 /**

@@ -446,7 +446,8 @@ class WorkerTest {
         assertThat(job.alignment.permitsUndeclaredEnd(0)).isFalse();
         assertThat(job.alignment.permitsUndeclaredEnd(1)).isTrue();
         job.startOffset = PartitionOffset.UNDECLARED_END_OFFSET;
-        assertThat(PreparedJob.prepareJob(job, List.of(), 1).listUnmarkedPartitions("input")).isEmpty();
+        assertThat(PreparedJob.prepareJob(job, List.of(), 1).listUnmarkedPartitions("input"))
+                .isEmpty();
     }
 
     @Test

@@ -99,8 +99,7 @@ public final class ExportFiles implements ImportSource {
         StateCatalog declared = StateCatalog.EMPTY.withSchemas(
                 ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));
         formats = header.adaptFormats(StateFormat.listFormats(graph, declared));
-        catalog = ExportedRollingStates.markMissedInput(
-header, graph, declared, options, System.currentTimeMillis());
+        catalog = ExportedRollingStates.markMissedInput(header, graph, declared, options, System.currentTimeMillis());
         repeatableCatalog = ExportedRollingStates.markMissedInput(header, graph, declared, options, 0);
         expectedEntries = new ExpectedEntries(
                 Objects.requireNonNullElse(header.entryCount(), 0L), header.findEntryChecksum(formats));

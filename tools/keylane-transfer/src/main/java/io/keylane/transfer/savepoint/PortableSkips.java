@@ -3,7 +3,9 @@ package io.keylane.transfer.savepoint;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Source;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.transfer.session.Futures;
 import io.keylane.transfer.state.SavedSkip;
@@ -11,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,31 +22,89 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves skips to a copy of the input, where a backfill reads their records again. Methods block. */
 final class PortableSkips {
+    /** The {@code laterFingerprint} of a skip whose offset has no record, such as a transaction marker. */
+    private static final String NO_RECORD = "no record";
+
+    /** The search for the input's first position may omit this fraction of it, and so needs few requests. */
+    private static final int SEARCH_PRECISION_DIVISOR = 100;
+
     private PortableSkips() {}
 
-    static List<SavedSkip> addFingerprints(JobGraph graph, List<SavedSkip> skips) throws IOException {
-        return mapSkips(skips, skip -> {
-            Source<?> source = SavedSource.findSource(graph, skip.source());
-            String value = source == null ? null : findFingerprint(source, skip, skip.offset() + 1);
-            // The fingerprint after an offset without a record identifies an earlier record.
-            return source == null || value == null || value.equals(findFingerprint(source, skip, skip.offset()))
-                    ? skip
-                    : skip.withFingerprint(value);
-        });
+    /** {@code positions} are those of the savepoint, and {@code earlierSavepoints} has the newest first. */
+    static List<SavedSkip> addFingerprints(
+            JobGraph graph,
+            List<SavedSkip> skips,
+            List<SourcePosition> positions,
+            List<SavepointStorage> earlierSavepoints)
+            throws IOException {
+        List<SavedSkip> identified = mapSkips(skips, skip -> addFingerprint(graph, skip));
+        return mapSkips(
+                addEarlierFingerprints(identified, earlierSavepoints),
+                skip -> hasAnyFingerprint(skip) ? skip : addLaterFingerprint(graph, skip, positions));
     }
 
-    /** Gives each skip without a fingerprint that of the first of {@code savepoints} which has one, since its record may have expired. */
-    static List<SavedSkip> addEarlierFingerprints(List<SavedSkip> skips, List<SavepointStorage> savepoints)
+    private static SavedSkip addFingerprint(JobGraph graph, SavedSkip skip) {
+        Source<?> source = SavedSource.findSource(graph, skip.source());
+        String value =
+                source == null || skip.endOffset() != null ? null : findFingerprint(source, skip, skip.offset() + 1);
+        if (source == null || value == null) {
+            return skip;
+        }
+        // The fingerprint after an offset without a record identifies an earlier record.
+        return value.equals(findFingerprint(source, skip, skip.offset()))
+                ? skip.withFingerprints(null, NO_RECORD)
+                : skip.withFingerprints(value, null);
+    }
+
+    /** Bisects for the first position after the record that the input still identifies. */
+    private static SavedSkip addLaterFingerprint(JobGraph graph, SavedSkip skip, List<SourcePosition> positions) {
+        Source<?> source = SavedSource.findSource(graph, skip.source());
+        long positionOffset = positions.stream()
+                .filter(skip.toRecord()::isInPartition)
+                .mapToLong(SourcePosition::offset)
+                .findFirst()
+                .orElse(0);
+        long lowOffset = Objects.requireNonNullElse(skip.endOffset(), skip.offset() + 1) - 1;
+        if (source == null || lowOffset >= positionOffset) {
+            return skip;
+        }
+        long highOffset = positionOffset;
+        String highValue = findFingerprint(source, skip, highOffset);
+        while (highValue != null
+                && highOffset - lowOffset > 1 + (positionOffset - highOffset) / SEARCH_PRECISION_DIVISOR) {
+            long middleOffset = lowOffset + (highOffset - lowOffset) / 2;
+            String value = findFingerprint(source, skip, middleOffset);
+            if (value == null) {
+                lowOffset = middleOffset;
+            } else {
+                highOffset = middleOffset;
+                highValue = value;
+            }
+        }
+        return skip.withFingerprints(null, highValue);
+    }
+
+    /** Gives each skip without a fingerprint that of {@code savepoints}, or else their oldest {@code laterFingerprint}. */
+    private static List<SavedSkip> addEarlierFingerprints(List<SavedSkip> skips, List<SavepointStorage> savepoints)
             throws IOException {
         List<SavedSkip> newSkips = new ArrayList<>(skips);
         for (SavepointStorage savepoint : savepoints) {
             if (newSkips.stream().allMatch(skip -> skip.fingerprint() != null)) {
                 break;
             }
-            readSkips(savepoint)
-                    .forEach(earlier -> Collections.replaceAll(newSkips, earlier.withFingerprint(null), earlier));
+            for (SavedSkip earlier : readSkips(savepoint)) {
+                newSkips.replaceAll(skip -> skip.fingerprint() == null
+                                && hasAnyFingerprint(earlier)
+                                && skip.withFingerprints(null, null).equals(earlier.withFingerprints(null, null))
+                        ? earlier
+                        : skip);
+            }
         }
         return newSkips;
+    }
+
+    private static boolean hasAnyFingerprint(SavedSkip skip) {
+        return skip.fingerprint() != null || skip.laterFingerprint() != null;
     }
 
     /** Returns none for an incomplete or damaged savepoint, or that of another user in the same parent. */
@@ -58,36 +117,70 @@ final class PortableSkips {
         }
     }
 
-    /** Omits and reports each skip whose record it cannot find. {@code copies} maps each translated position to that in the copy. */
+    /**
+     * A passed skip without a {@code fingerprint} keeps only an offset that follows its record. Omits and reports each skip whose record
+     * the copy lacks. {@code copies} maps each translated position to that in the copy.
+     */
     static List<SavedSkip> translateSkips(
             JobGraph graph, List<SavedSkip> skips, Map<SourcePosition, SourcePosition> copies) throws IOException {
         return mapSkips(skips, skip -> {
-            for (var copy : copies.entrySet()) {
-                if (skip.toRecord().isInPartition(copy.getKey())) {
-                    return translateSkip(graph, skip, copy.getValue());
+            for (SourcePosition saved : copies.keySet()) {
+                if (skip.toRecord().isInPartition(saved)) {
+                    return translateSkip(graph, skip, saved, copies);
                 }
             }
             return skip;
         });
     }
 
-    private static @Nullable SavedSkip translateSkip(JobGraph graph, SavedSkip skip, SourcePosition copy) {
-        String cause = "the savepoint has no fingerprint for it";
+    private static @Nullable SavedSkip translateSkip(
+            JobGraph graph, SavedSkip skip, SourcePosition saved, Map<SourcePosition, SourcePosition> copies) {
+        SourcePosition copy = Objects.requireNonNull(copies.get(saved));
+        Source<?> source = Objects.requireNonNull(SavedSource.findSource(graph, copy.source()));
+        String location = skip.toRecord().describeLocation();
         String fingerprint = skip.fingerprint();
-        if (fingerprint != null) {
-            try {
-                long offset = Objects.requireNonNull(SavedSource.findSource(graph, copy.source()))
-                        .findRecord(skip.partition(), fingerprint);
-                return new SavedSkip(
-                        copy.source(), skip.partition(), copy.identity(), offset, skip.epochMillis(), null);
-            } catch (ConnectorException exception) {
-                cause = String.valueOf(exception.getMessage());
+        String laterFingerprint = skip.laterFingerprint();
+        String cause = "the savepoint has no fingerprint for it";
+        try {
+            if (fingerprint != null) {
+                return createSkip(skip, copy, source.findRecord(skip.partition(), fingerprint), null);
+            } else if (skip.offset() < saved.offset() && !NO_RECORD.equals(laterFingerprint)) {
+                long endOffset = Math.min(
+                        laterFingerprint == null
+                                ? Long.MAX_VALUE
+                                : source.findRecord(skip.partition(), laterFingerprint) + 1,
+                        findPassedOffset(graph, skip, copy, copies));
+                System.err.printf(
+                        "The skip of %s cannot be located in the mirror. A backfill must start that partition at offset=%d or later.%n",
+                        location, endOffset);
+                return createSkip(skip, copy, SkippedRecord.UNKNOWN_OFFSET, endOffset);
             }
+        } catch (ConnectorException exception) {
+            cause = String.valueOf(exception.getMessage());
         }
         System.err.printf(
                 "The skip of %s ends: %s. If the mirror has that record, a source or backfill that reaches it applies it.%n",
-                skip.toRecord().describeLocation(), cause);
+                location, cause);
         return null;
+    }
+
+    /** Returns the lowest offset in the copy at which the live source or one of its running replays has passed the record. */
+    private static long findPassedOffset(
+            JobGraph graph, SavedSkip skip, SourcePosition liveCopy, Map<SourcePosition, SourcePosition> copies) {
+        long endOffset = Objects.requireNonNullElse(skip.endOffset(), skip.offset() + 1);
+        return copies.entrySet().stream()
+                .filter(copy -> !copy.getKey().hasEnded()
+                        && copy.getKey().offset() >= endOffset
+                        && SavedSource.findSource(graph, copy.getValue().source()) instanceof ReplaySource<?> replay
+                        && replay.getOptions().liveSourceName().equals(liveCopy.source())
+                        && replay.countHistoryPartitions() + copy.getKey().partition() == skip.partition())
+                .mapToLong(copy -> copy.getValue().offset())
+                .reduce(liveCopy.offset(), Math::min);
+    }
+
+    private static SavedSkip createSkip(SavedSkip saved, SourcePosition copy, long offset, @Nullable Long endOffset) {
+        return new SavedSkip(
+                copy.source(), saved.partition(), copy.identity(), offset, saved.epochMillis(), null, null, endOffset);
     }
 
     /** Returns null if retention or compaction has removed the record before {@code offset}, or it does not exist yet. */

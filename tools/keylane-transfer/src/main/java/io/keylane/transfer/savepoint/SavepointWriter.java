@@ -109,8 +109,8 @@ public final class SavepointWriter {
                         portableGraph, pin.positions(), pin.catalog(), pin.formerPartitionCounts());
         List<SavedSkip> skips = portableGraph == null
                 ? SavedSkip.listSkips(pin)
-                : PortableSkips.addEarlierFingerprints(
-                        PortableSkips.addFingerprints(portableGraph, SavedSkip.listSkips(pin)), earlierSavepoints);
+                : PortableSkips.addFingerprints(
+                        portableGraph, SavedSkip.listSkips(pin), pin.positions(), earlierSavepoints);
         var plan = new TransferPlan(
                 false,
                 pin.jobId(),

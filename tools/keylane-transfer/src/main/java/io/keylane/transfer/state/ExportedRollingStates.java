@@ -95,11 +95,7 @@ public final class ExportedRollingStates {
      * header that an application has written has no checkpoint, and declares its states complete.
      */
     public static StateCatalog markMissedInput(
-            ExportHeader header,
-            JobGraph graph,
-            StateCatalog catalog,
-            ImportOptions options,
-            long nowMillis) {
+            ExportHeader header, JobGraph graph, StateCatalog catalog, ImportOptions options, long nowMillis) {
         Map<String, Entry> entries = Objects.requireNonNullElse(header.rollingStates(), Map.of());
         var watermarks = new JobWatermarks(
                 header.toPositions(),
@@ -114,7 +110,8 @@ public final class ExportedRollingStates {
             return MissedInputTracker.markExpiredInput(
                     catalog,
                     // An export does not say whether an import has created its job.
-                    MissedInputTracker.markUnrecordedExpiry(applyEntry(schema, entry), entry.toMissedInput(), watermarks),
+                    MissedInputTracker.markUnrecordedExpiry(
+                            applyEntry(schema, entry), entry.toMissedInput(), watermarks),
                     watermarks,
                     Objects.requireNonNullElse(entry.maxExpiredEventTime, Long.MIN_VALUE),
                     maxWatermark);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A {@link SkippedRecord} in a savepoint or export. It applies only to the input with {@code identity}, since another has other offsets.
  *
  * @param fingerprint that of the position after the record; null unless the savepoint is portable and the input still has the record
+ * @param laterFingerprint instead of {@code fingerprint}, that of a later position which the input still has
+ * @param endOffset see {@link SkippedRecord}
  */
 public record SavedSkip(
         @JsonProperty(required = true) String source,
@@ -19,7 +21,9 @@ public record SavedSkip(
         @JsonProperty(required = true) String identity,
         @JsonProperty(required = true) long offset,
         long epochMillis,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fingerprint) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fingerprint,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String laterFingerprint,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long endOffset) {
     public static List<SavedSkip> listSkips(PinnedCheckpoint pin) {
         return pin.skippedRecords().stream()
                 .flatMap(skipped -> pin.positions().stream()
@@ -30,7 +34,9 @@ public record SavedSkip(
                                 position.identity(),
                                 skipped.offset(),
                                 skipped.epochMillis(),
-                                null)))
+                                null,
+                                null,
+                                skipped.endOffset())))
                 .toList();
     }
 
@@ -44,11 +50,12 @@ public record SavedSkip(
                 .toList();
     }
 
-    public SavedSkip withFingerprint(@Nullable String newFingerprint) {
-        return new SavedSkip(source, partition, identity, offset, epochMillis, newFingerprint);
+    public SavedSkip withFingerprints(@Nullable String newFingerprint, @Nullable String newLaterFingerprint) {
+        return new SavedSkip(
+                source, partition, identity, offset, epochMillis, newFingerprint, newLaterFingerprint, endOffset);
     }
 
     public SkippedRecord toRecord() {
-        return new SkippedRecord(source, partition, offset, epochMillis);
+        return new SkippedRecord(source, partition, offset, epochMillis, endOffset);
     }
 }

@@ -1,7 +1,6 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.JobGraph;
@@ -23,7 +22,6 @@ import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
-import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each mirror has its records at offsets that are 100 higher. */
@@ -284,24 +283,68 @@ class OffsetTranslationTest {
         SavepointManifest last = createManifest(Map.of("in", original), position);
 
         Map<String, Source<?>> mirror = Map.of("in", createMirror("a", 1));
-        assertThat(translateSkips(last, mirror)).hasSize(1).isEqualTo(translateSkips(first, mirror));
+        assertThat(translateSkips(last, mirror)).containsExactly(new SkippedRecord("in", 0, 102, 1000));
     }
 
-    @KnownIssue("erasure-7: nothing identifies a record that has expired before the first portable savepoint.")
-    @Test
-    void failsToTranslateSkipOfExpiredRecord() throws IOException {
+    /** The original identifies the offsets above {@code expiredOffset}, and the job is at offset 50. */
+    @ParameterizedTest
+    @CsvSource({"3, 104", "20, 121", "49, 150"})
+    void boundsSkipOfExpiredRecord(long expiredOffset, long expectedEndOffset) throws IOException {
         skips = List.of(createSkip("in", "a", 2));
         var original = new Topic("a", 1);
-        original.expiredOffset = 3;
-        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 5));
-        List<SkippedRecord> translated = translateSkips(manifest, Map.of("in", createMirror("a", 1)));
+        original.expiredOffset = expiredOffset;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 50));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(translated).hasSize(1));
+        assertThat(translateSkips(manifest, Map.of("in", createMirror("a", 1))))
+                .containsExactly(createUnlocatedRecord(expectedEndOffset));
+    }
+
+    @Test
+    void boundsPassedSkipWithoutFingerprintsByPosition() throws IOException {
+        SavepointManifest portable = createPlainManifest();
+        SavepointManifest manifest = portable.withInput(
+                portable.sourceOffsets(), catalog, List.of(createSkip("in", "a", 2)), source -> source);
+
+        SavepointManifest translated =
+                nameOffset(false, 105).translateManifest(manifest, createGraph(Map.of("in", createMirror("a", 1))));
+
+        assertThat(translated.listSkips()).map(SavedSkip::toRecord).containsExactly(createUnlocatedRecord(105));
+    }
+
+    @Test
+    void keepsBoundOfSkipInNextMirror() throws IOException {
+        skips = List.of(new SavedSkip("in", 0, "a", SkippedRecord.UNKNOWN_OFFSET, 1000, null, null, 3L));
+
+        assertThat(translateSkips(createPlainManifest(), Map.of("in", createMirror("a", 1))))
+                .containsExactly(createUnlocatedRecord(103));
+    }
+
+    /** The search ends at a later offset than the first that the original has, at which the replay is. */
+    @Test
+    void boundsSkipByReplayThatHasPassedIt() throws IOException {
+        var backfill = new MissedInput.Backfill(
+                List.of("replay"), "in", List.of(new EndOffset("a", 90_000, false)), false, List.of(0L));
+        setMissedInput(MissedInput.NONE.withBackfill(backfill));
+        skips = List.of(createSkip("in", "a", 2));
+        var original = new Topic("a", 1);
+        original.expiredOffset = 10;
+        var options = new ReplaySource.Options(null, "in", List.of("replay"), List.of(0L), 1);
+        SavepointManifest manifest = createManifest(
+                Map.of("in", original, "replay", new ReplaySource<>(original, options)),
+                createPosition("in", 0, "a", 100_000),
+                createPosition("replay", 0, "a", 11));
+        Topic mirror = createMirror("a", 1);
+
+        assertThat(translateSkips(manifest, Map.of("in", mirror, "replay", new ReplaySource<>(mirror, options))))
+                .containsExactly(createUnlocatedRecord(111));
+    }
+
+    private static SkippedRecord createUnlocatedRecord(long endOffset) {
+        return new SkippedRecord("in", 0, SkippedRecord.UNKNOWN_OFFSET, 1000, endOffset);
     }
 
     private static SavedSkip createSkip(String source, String identity, long offset) {
-        return new SavedSkip(source, 0, identity, offset, 1000, null);
+        return new SavedSkip(source, 0, identity, offset, 1000, null, null, null);
     }
 
     private static List<SkippedRecord> translateSkips(SavepointManifest manifest, Map<String, Source<?>> sources)
@@ -368,8 +411,7 @@ class OffsetTranslationTest {
                 formerCounts,
                 null,
                 PortableOffsets.computeFingerprints(createGraph(sources), List.of(positions), catalog, formerCounts),
-                PortableSkips.addEarlierFingerprints(
-                        PortableSkips.addFingerprints(createGraph(sources), skips), earlierSavepoints));
+                PortableSkips.addFingerprints(createGraph(sources), skips, List.of(positions), earlierSavepoints));
     }
 
     private static JobGraph createGraph(Map<String, Source<?>> sources) {

@@ -106,7 +106,8 @@ class ExportedRollingStatesTest {
         String lines = "\n{'operator':'op','key':1,'state':'features-nodes','map_key':1,'value':'','expiry':1099}\n"
                 + HEAD_LINE.formatted(1449);
 
-        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + lines))).isEqualTo(500);
+        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + lines)))
+                .isEqualTo(500);
     }
 
     /** This release has exported a savepoint of release 0.4.0, and knows only its last TTL. */
