@@ -9,6 +9,6 @@ it is due at once. The shard stayed postponed in the next pass too, so it was ne
 
 **Wrong guess.** At first only the report seemed wrong. With that change alone the test still failed, and its trace showed passes of 8, 7, 7, 6 and 6 of 10 shards.
 
-**Test.** `ScrubTest.completesLongPassByComparingItsPostponedShardsInNextPass`. The case was not repeated on real processes.
+**Test.** `ScrubTest.completesLongPassByComparingItsPostponedShardsInNextPass`. On real processes, `tests/repro/core/scrub_after_outage.py` fails on 0.4.0 and passes with the fix.
 
 **Cost.** A shard that can never be compared takes one attempt in each long pass.

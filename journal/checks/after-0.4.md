@@ -2,7 +2,7 @@
 
 Models' independent tests of 0.4.0 left scripts for 139 bugs. Each has a fix. The README's known issues list the remainders, and all other open bugs.
 Remainders for which no fix exists are [assumptions](../../docs/reference/guarantees.md#assumptions): broadcast-11, broadcast-12, listed-3, listed-5, listed-13, listed-17, known-15, rules-4, and erasure-7 without a portable savepoint.
-A second model read each proof, and rejected five others. The proofs of edges-1 and known-17 have had no second reader.
+A second model read each proof, and rejected five others. A [later reader](fixes3.md) confirmed that of edges-1, and rejected that of known-17.
 
 ## Further finds
 
