@@ -11,7 +11,8 @@
 **Open.** A restore's erasure still waits for the savepoints that were written between the deferred erasure and the restore. A failed erasure waits although its repetition has succeeded.
 
 **Rejected.** To recognize a repetition, the coordinators would need a digest of the keys, from which a card number can be guessed. An id cannot be added to a savepoint that is unreachable or lacks its key.
-Releasing all earlier erasures at each rewrite would claim that their keys are gone. Omitting the restore's erasure if the cluster knows the deferred ones would close the first remainder, but not for another cluster. None of these was built.
+Releasing all earlier erasures at each rewrite would claim that their keys are gone. Omitting the restore's erasure if the cluster knows the deferred ones would close the first remainder, but not for another cluster. A later reader found that omission unsafe too: the restored savepoint may be an unlisted copy, for which the deferred erasure does not wait.
+A digest that is too short to confirm a guess would also match other keys. None of these was built.
 
 **Tests.** `StoredStateIT.completesErasureOfRestoreWithRewriteOfItsSavepoint` and `failsToCompleteFailedErasureWithItsRepetition`.
 

@@ -2,7 +2,8 @@
 """Skips a record, writes a portable savepoint, and lets the record expire in the original. A later portable savepoint must still give a job
 on a mirror the skip. --case lists the steps in between: "rotate" rotates the key, "plain" writes a round without --portable, and "restore"
 restores the job, which starts another series. "base" uses savepoint create --base for the last savepoint. "prune" writes a round without
---portable that keeps only itself, and "move" continues in another parent. With --control, nothing expires."""
+--portable that keeps only itself, and "move" continues in another parent. Both lose the fingerprint, so the job
+must keep an offset that follows the record. With --control, nothing expires."""
 import json
 
 from harness import IS_CONTROL, Cluster, InputGenerator, get_case, log_message, read_manifest, run_script, wait_for_output, wait_until
@@ -59,7 +60,10 @@ def run_scenario(environment):
     primary.kill_nodes()
     standby = Cluster(environment, "standby", output="mirror-results", input_topic="mirror")
     standby.start_cluster("--restore", savepoint, "--translate-offsets", *key_options)
-    offsets = [skip["offset"] for skip in standby.export_state()[0].get("skipped_records", [])]
+    skips = standby.export_state()[0].get("skipped_records", [])
+    if not IS_CONTROL and {"prune", "move"} & set(steps):
+        return [skip.get("end_offset", 0) > 7 for skip in skips] != [True], f"the mirror's job has the skips {skips}; expected one with end_offset > 7"
+    offsets = [skip["offset"] for skip in skips]
     return offsets != [7], f"the mirror's job skips the offsets {offsets}; expected [7]"
 
 
