@@ -7,12 +7,14 @@ import io.keylane.json.JsonFormat;
 import io.keylane.kafka.*;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
  * Reads a key of the table "rules" at each input record's append time, and writes "OFFSET;RULE_KEY;TIME;VALUE". Arguments: the bootstrap servers, and
- * optionally "json-keys".
+ * optionally "json-keys", or "end-offsets=OFFSET,OFFSET,..." for a table of a bounded source.
  */
 public final class TableJob implements Job {
     record Request(String card, long offset, long timeMillis) {}
@@ -32,7 +34,10 @@ public final class TableJob implements Job {
     @Override
     public void defineGraph(JobGraph graph, List<String> arguments) {
         KafkaCluster kafka = KafkaCluster.builder(arguments.get(0)).build();
-        KeyedFunction<String, Request, String> ruleReader = arguments.contains("json-keys")
+        String option = arguments.get(arguments.size() - 1);
+        RuleReader<?> ruleReader = option.startsWith("end-offsets=")
+                ? createBoundedReader(graph, kafka, option.split("=")[1].split(","))
+                : arguments.contains("json-keys")
                 ? createReader(graph, kafka, JsonFormat.forClass(RuleKey.class), card -> new RuleKey("bank", card))
                 : createReader(graph, kafka, Serializers.STRING, card -> card);
         graph.readFrom("input", KafkaSource.builder(kafka, "input").setFormerPartitionCounts().build())
@@ -40,6 +45,17 @@ public final class TableJob implements Job {
                 .keyBy(Request::card, Serializers.STRING, Serializers.forRecord(Request.class))
                 .process("reader", ruleReader)
                 .writeTo(KafkaSink.create(kafka, "output", (text, writer) -> writer.writeValue(text)));
+    }
+
+    /** The value of a rule is its key. */
+    private static RuleReader<String> createBoundedReader(JobGraph graph, KafkaCluster kafka, String[] offsets) {
+        Map<Integer, Long> endOffsets = new HashMap<>();
+        for (String offset : offsets) {
+            endOffsets.put(endOffsets.size(), Long.valueOf(offset));
+        }
+        var rules = KafkaSource.builder(kafka, "rules").endAtOffsets(endOffsets).build()
+                .decodeRecords(record -> new String(record.key(), StandardCharsets.UTF_8));
+        return new RuleReader<>(graph.broadcast("rules", BroadcastSource.<String, String>fromBounded(rules, rule -> rule)), card -> card);
     }
 
     private static <K extends Comparable<? super K>> RuleReader<K> createReader(

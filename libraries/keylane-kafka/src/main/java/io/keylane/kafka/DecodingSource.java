@@ -164,6 +164,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
         }
 
         @Override
+        public void reportRemovedRecords(int partition, long maxTimeMillis) {
+            output.reportRemovedRecords(partition, maxTimeMillis);
+        }
+
+        @Override
         public void advanceWatermark(int partition, long watermarkMillis) {
             output.advanceWatermark(partition, watermarkMillis);
         }

@@ -63,6 +63,20 @@ class CompactedTopicTest {
                     .map(ConsumerRecord::timestamp)
                     .last(InstanceOfAssertFactories.LONG)
                     .isLessThanOrEqualTo(readMaxRemovalMillis(endOffset));
+            assertReportsRemovalThroughWrappers(endOffset);
+        }
+    }
+
+    private void assertReportsRemovalThroughWrappers(long endOffset) throws InterruptedException {
+        var source = KafkaSource.builder(
+                        KafkaCluster.builder(broker.getAddress()).build(), TOPIC)
+                .endAtOffsets(Map.of(0, endOffset))
+                .build()
+                .decodeRecords(record -> record);
+        try (TestReader reader = new TestReader(source, source.discoverPartitions())) {
+            reader.isBounded = true;
+            reader.pollUntil(() -> !reader.endedPartitions.isEmpty());
+            assertThat(reader.maxRemovalMillis).isPositive();
         }
     }
 

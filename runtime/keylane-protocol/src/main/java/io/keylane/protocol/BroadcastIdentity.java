@@ -10,13 +10,18 @@ import java.util.stream.Collectors;
  * What determines the results of a broadcast state, besides the job's code.
  *
  * @param activationDelayMillis 0 for a bounded source
- * @param inputHash of the identities of the source's partitions; an added partition of a topic does not change it
+ * @param inputHash of the identities of the source's partitions, and of their start offsets if it is bounded; an added partition of an
+ *     endless topic does not change it
  */
 public record BroadcastIdentity(String name, long activationDelayMillis, String inputHash) {
     public static BroadcastIdentity describeSource(
             String name, long activationDelayMillis, List<PartitionOffset> partitions) {
-        String identities =
-                partitions.stream().map(PartitionOffset::identity).distinct().collect(Collectors.joining("\n"));
+        String identities = partitions.stream()
+                .map(start -> activationDelayMillis > 0 || start.offset() == 0
+                        ? start.identity()
+                        : start.identity() + " " + start.partition() + " " + start.offset())
+                .distinct()
+                .collect(Collectors.joining("\n"));
         return new BroadcastIdentity(
                 name,
                 activationDelayMillis,

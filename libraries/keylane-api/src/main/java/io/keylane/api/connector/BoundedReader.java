@@ -78,6 +78,11 @@ public final class BoundedReader<T> extends ForwardingReader<T> {
         }
 
         @Override
+        public void reportRemovedRecords(int partition, long maxTimeMillis) {
+            output.reportRemovedRecords(partition, maxTimeMillis);
+        }
+
+        @Override
         public void skipRecord(int partition, long offset) {
             if (isInRange(partition, offset)) {
                 output.skipRecord(partition, offset);

@@ -4,6 +4,10 @@ package io.keylane.api.connector;
 public final class ConnectorUnavailableException extends ConnectorException {
     private static final long serialVersionUID = 1;
 
+    public ConnectorUnavailableException(String message) {
+        super(message);
+    }
+
     public ConnectorUnavailableException(String message, Throwable cause) {
         super(message, cause);
     }

@@ -114,7 +114,8 @@ final class BroadcastFollower<T> {
 
     private void runTick() {
         runGuarded(() -> {
-            if (hasAddedPartitions) {
+            // A table whose source has ended needs no further partition.
+            if (hasAddedPartitions && table.getCurrent().getCompleteTime() < Long.MAX_VALUE) {
                 closeReader();
             }
             if (reader == null && loop.getNanos() - nextOpenNanos >= 0) {

@@ -2,6 +2,10 @@ package io.keylane.engine.broadcast;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.broadcast.BroadcastState;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ConnectorUnavailableException;
+import io.keylane.api.connector.OffsetRange;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.engine.keyed.VersionedTable;
 import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.runtime.Environment;
@@ -32,12 +36,25 @@ public final class BroadcastTables {
         List<BroadcastIdentity> identities = new ArrayList<>();
         for (BroadcastState<?, ?> state : graph.getBroadcastStates()) {
             state.source().discoverHistoryMillis();
+            List<PartitionOffset> partitions = state.source().getRecords().discoverPartitions();
+            partitions.forEach(start -> requireKnownRange(state.name(), start));
             identities.add(BroadcastIdentity.describeSource(
-                    state.name(),
-                    state.source().getActivationDelayMillis(),
-                    state.source().getRecords().discoverPartitions()));
+                    state.name(), state.source().getActivationDelayMillis(), partitions));
         }
         return identities;
+    }
+
+    /** No checkpoint has positions for a table, so the load would end such a partition at once. */
+    private static void requireKnownRange(String name, PartitionOffset start) {
+        if (start.getEndOffset() == OffsetRange.UNDECLARED_END) {
+            throw new ConnectorException(
+                    "The end offsets of broadcast state '%s' lack partition=%d; an offset of 0 omits it"
+                            .formatted(name, start.partition()));
+        } else if (start.offset() == PartitionOffset.UNKNOWN_OFFSET) {
+            throw new ConnectorUnavailableException(
+                    "The start offset of partition=%d of broadcast state '%s' is unknown"
+                            .formatted(start.partition(), name));
+        }
     }
 
     /** Runs {@code onLoaded} once each table has the records that exist now. {@code onFailure} gets the reason if one cannot continue. */

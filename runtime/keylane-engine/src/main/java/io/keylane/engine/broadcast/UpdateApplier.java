@@ -210,6 +210,12 @@ final class UpdateApplier<T> implements SourceOutput<T> {
 
     @Override
     public void reportRemovedRecords(int partition, long maxTimeMillis) {
+        if (delayMillis == 0) {
+            // Compaction also removes a record for a successor beyond the end, so two loads may differ.
+            throw new ConnectorException(
+                    "partition=%d of its bounded source has removed records. Read a compacted topic with KafkaBroadcastSource"
+                            .formatted(partition));
+        }
         long nowMillis = wallClockMillis.getAsLong();
         if (audit == null) {
             reloadCause = "partition=%d has removed unread records, which may include tombstones".formatted(partition);
