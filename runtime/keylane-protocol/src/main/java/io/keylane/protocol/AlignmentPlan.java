@@ -46,10 +46,11 @@ public record AlignmentPlan(List<PartitionBoundary> boundaries, boolean isMerged
         return !boundaries.isEmpty() && boundaries.get(0).endsHistory();
     }
 
+    /** Is below {@link Long#MAX_VALUE} also for a history, so that its reader does not wait for an attempt with added partitions. */
     public long getOffsetLimit(int partition) {
         return boundaries.isEmpty()
                 ? Long.MAX_VALUE
-                : boundaries.get(0).offsets().get(partition);
+                : Math.min(boundaries.get(0).offsets().get(partition), Long.MAX_VALUE - 1);
     }
 
     public AlignmentPlan withMergeProgress(MergeProgress progress) {

@@ -22,11 +22,16 @@ public final class HybridSource<T> implements Source<T> {
     private final Source<T> history;
     private final Source<T> live;
     private final List<Long> liveStartOffsets;
+
+    /** Equals {@code live} if {@link #create} has nested the later tiers in it. {@code liveStartOffsets} then covers only its history. */
+    private final @Nullable HybridSource<T> laterTiers;
+
     private ReaderAlignment alignment = ReaderAlignment.UNORDERED;
     private volatile @Nullable List<PartitionOffset> historyPartitions;
     private volatile @Nullable KeyMovement liveMovement;
 
-    private HybridSource(Source<T> history, Source<T> live, List<Long> liveStartOffsets) {
+    private HybridSource(
+            Source<T> history, Source<T> live, List<Long> liveStartOffsets, @Nullable HybridSource<T> laterTiers) {
         if (liveStartOffsets.isEmpty() || liveStartOffsets.stream().anyMatch(offset -> offset < 0)) {
             throw new IllegalArgumentException(
                     "liveStartOffsets=%s must have one offset of at least 0 per partition".formatted(liveStartOffsets));
@@ -34,53 +39,91 @@ public final class HybridSource<T> implements Source<T> {
         this.history = history;
         this.live = live;
         this.liveStartOffsets = List.copyOf(liveStartOffsets);
+        this.laterTiers = laterTiers;
     }
 
     /** {@code liveStartOffsets} has, for each partition of {@code live}, the offset of its first record that {@code history} lacks. */
     public static <T> HybridSource<T> create(Source<T> history, Source<T> live, List<Long> liveStartOffsets) {
-        return new HybridSource<>(history, live, liveStartOffsets);
+        if (history instanceof HybridSource<T> earlier) {
+            // A history must have no live identities, by which a reader selects the live partitions.
+            HybridSource<T> laterTiers = create(earlier.live, live, liveStartOffsets);
+            return new HybridSource<>(earlier.history, laterTiers, earlier.liveStartOffsets, laterTiers);
+        }
+        return new HybridSource<>(history, live, liveStartOffsets, null);
     }
 
     /** Returns a history for a job that has read its {@code partitionCount} files, so that workers no longer need them. */
     public static <T> Source<T> createFinishedHistory(int partitionCount) {
-        return new Source<>() {
-            @Override
-            public List<PartitionOffset> discoverPartitions() {
-                return IntStream.range(0, partitionCount)
-                        .mapToObj(partition -> new PartitionOffset(partition, "", PartitionOffset.UNKNOWN_OFFSET))
-                        .toList();
-            }
+        return new FinishedHistory<>(partitionCount);
+    }
 
-            @Override
-            public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
-                throw new ConnectorException(
-                        "The job has not finished a history with partitionCount=" + partitionCount);
-            }
-        };
+    /** Its empty identities match those of any ended partitions. */
+    private record FinishedHistory<T>(int partitionCount) implements Source<T> {
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return IntStream.range(0, partitionCount)
+                    .mapToObj(partition -> new PartitionOffset(partition, "", PartitionOffset.UNKNOWN_OFFSET))
+                    .toList();
+        }
+
+        @Override
+        public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            throw new ConnectorException("The job has not finished a history with partitionCount=" + partitionCount);
+        }
     }
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
         List<PartitionOffset> partitions = new ArrayList<>(getHistoryPartitions());
         int historyCount = partitions.size();
-        for (PartitionOffset found : live.listPartitions()) {
+        List<PartitionOffset> livePartitions = live.listPartitions();
+        int coveredCount = laterTiers == null
+                ? livePartitions.size()
+                : laterTiers.getHistoryPartitions().size();
+        if (coveredCount < liveStartOffsets.size()) {
+            throw new ConnectorException("liveStartOffsets has %d offsets, but the live source has %d partitions"
+                    .formatted(liveStartOffsets.size(), coveredCount));
+        }
+        boolean omitsHistory = historyCount < discoverHistory().size();
+        for (PartitionOffset found : livePartitions) {
             // A new job must not guess where its history ends in a partition.
             long offset = found.partition() < liveStartOffsets.size()
                     ? liveStartOffsets.get(found.partition())
-                    : PartitionOffset.UNKNOWN_OFFSET;
-            partitions.add(new PartitionOffset(
-                    historyCount + found.partition(),
-                    String.format(Locale.ROOT, "%s after %d partitions of history", found.identity(), historyCount),
-                    found.getEndOffset() == OffsetRange.UNDECLARED_END ? PartitionOffset.UNDECLARED_END_OFFSET : offset,
-                    0,
-                    new OffsetRange(
-                            offset, found.range() == null ? 0 : found.range().endOffset())));
-        }
-        if (partitions.size() < historyCount + liveStartOffsets.size()) {
-            throw new ConnectorException("liveStartOffsets has %d offsets, but the live source has %d partitions"
-                    .formatted(liveStartOffsets.size(), partitions.size() - historyCount));
+                    : found.partition() < coveredCount ? PartitionOffset.UNKNOWN_OFFSET : found.offset();
+            partitions.add(renumberPartition(
+                    found,
+                    historyCount,
+                    offset,
+                    omitsHistory
+                            || (found.offset() == PartitionOffset.UNDECLARED_END_OFFSET
+                                    && found.getEndOffset() != OffsetRange.UNDECLARED_END)));
         }
         return partitions;
+    }
+
+    /** If {@code followsOmission}, an earlier tier has a partition without an end offset. Only a job that has this one's position continues. */
+    private PartitionOffset renumberPartition(
+            PartitionOffset found, int historyCount, long offset, boolean followsOmission) {
+        return new PartitionOffset(
+                historyCount + found.partition(),
+                isFinishedHistory(historyCount + found.partition())
+                        ? ""
+                        : String.format(
+                                Locale.ROOT, "%s after %d partitions of history", found.identity(), historyCount),
+                followsOmission || found.getEndOffset() == OffsetRange.UNDECLARED_END
+                        ? PartitionOffset.UNDECLARED_END_OFFSET
+                        : offset,
+                0,
+                new OffsetRange(
+                        followsOmission ? PartitionOffset.UNKNOWN_OFFSET : offset,
+                        found.range() == null ? 0 : found.range().endOffset()));
+    }
+
+    private boolean isFinishedHistory(int partition) {
+        int historyCount = getHistoryPartitions().size();
+        return partition < historyCount
+                ? history instanceof FinishedHistory
+                : laterTiers != null && laterTiers.isFinishedHistory(partition - historyCount);
     }
 
     @Override
@@ -159,8 +202,12 @@ public final class HybridSource<T> implements Source<T> {
         List<PartitionOffset> liveOffsets = selectLiveOffsets(partitions);
         if (liveOffsets.size() < partitions.size()) {
             history.setAlignment(alignment);
-            // Only a warm-up has both kinds.
-            return history.openReader(partitions.subList(0, partitions.size() - liveOffsets.size()), wakeUp);
+            int count = partitions.size() - liveOffsets.size();
+            SourceReader<T> reader = history.openReader(partitions.subList(0, count), wakeUp);
+            // Only a preview has both kinds.
+            return liveOffsets.isEmpty()
+                    ? reader
+                    : new HistoryReader<>(reader, partitions.get(count).partition());
         }
         int historyCount = partitions.isEmpty()
                 ? 0
@@ -205,7 +252,17 @@ public final class HybridSource<T> implements Source<T> {
                 : live.findRecord(partition - historyCount, fingerprint);
     }
 
+    /** Omits the partitions that were added to a bounded topic, which would renumber the live ones. */
     private List<PartitionOffset> getHistoryPartitions() {
+        List<PartitionOffset> partitions = discoverHistory();
+        int count = partitions.size();
+        while (count > 0 && partitions.get(count - 1).getEndOffset() == OffsetRange.UNDECLARED_END) {
+            count--;
+        }
+        return partitions.subList(0, count);
+    }
+
+    private List<PartitionOffset> discoverHistory() {
         List<PartitionOffset> partitions = historyPartitions;
         if (partitions == null) {
             partitions = history.discoverPartitions();
@@ -214,11 +271,16 @@ public final class HybridSource<T> implements Source<T> {
         return partitions;
     }
 
-    Source<T> getLiveSource() {
-        return live;
+    Source<T> getLastTier() {
+        return laterTiers == null ? live : laterTiers.getLastTier();
     }
 
-    static List<PartitionOffset> selectLiveOffsets(List<PartitionOffset> offsets) {
+    List<PartitionOffset> selectLastTierOffsets(List<PartitionOffset> offsets) {
+        List<PartitionOffset> liveOffsets = selectLiveOffsets(offsets);
+        return laterTiers == null ? liveOffsets : laterTiers.selectLastTierOffsets(liveOffsets);
+    }
+
+    private static List<PartitionOffset> selectLiveOffsets(List<PartitionOffset> offsets) {
         List<PartitionOffset> liveOffsets = new ArrayList<>();
         for (PartitionOffset start : offsets) {
             Matcher identity = LIVE_IDENTITY.matcher(start.identity());

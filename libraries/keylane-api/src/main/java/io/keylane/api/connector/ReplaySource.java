@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of a live source again, from stated offsets up to those at which a rolling state was added. Jobs use {@code
@@ -27,13 +28,13 @@ public final class ReplaySource<T> implements Source<T> {
             int maxRate) {}
 
     private final Source<T> live;
-    private final boolean isHybrid;
+    private final @Nullable HybridSource<T> hybrid;
     private final Options options;
     private List<EndOffset> endOffsets = List.of();
 
     public ReplaySource(Source<T> liveSource, Options options) {
-        isHybrid = liveSource instanceof HybridSource;
-        live = liveSource instanceof HybridSource<T> hybrid ? hybrid.getLiveSource() : liveSource;
+        hybrid = liveSource instanceof HybridSource<T> source ? source : null;
+        live = hybrid == null ? liveSource : hybrid.getLastTier();
         this.options = options;
     }
 
@@ -101,9 +102,9 @@ public final class ReplaySource<T> implements Source<T> {
 
     /** Returns how many of the live source's partitions precede those that are replayed. It follows {@link #setEndOffsets}. */
     public int countHistoryPartitions() {
-        return isHybrid
-                ? endOffsets.size() - HybridSource.selectLiveOffsets(listEnds()).size()
-                : 0;
+        return hybrid == null
+                ? 0
+                : endOffsets.size() - hybrid.selectLastTierOffsets(listEnds()).size();
     }
 
     private void checkRange(PartitionOffset start, PartitionOffset end) {
@@ -125,10 +126,10 @@ public final class ReplaySource<T> implements Source<T> {
 
     private List<PartitionOffset> listLiveEnds() {
         List<PartitionOffset> ends = listEnds();
-        if (!isHybrid) {
+        if (hybrid == null) {
             return ends;
         }
-        List<PartitionOffset> liveEnds = HybridSource.selectLiveOffsets(ends);
+        List<PartitionOffset> liveEnds = hybrid.selectLastTierOffsets(ends);
         if (!endOffsets.subList(0, ends.size() - liveEnds.size()).stream().allMatch(EndOffset::hasEnded)) {
             throw createError("cannot start before that HybridSource has finished its own history");
         }
