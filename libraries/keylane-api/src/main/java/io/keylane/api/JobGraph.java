@@ -35,6 +35,9 @@ public final class JobGraph {
     private Set<String> postponedSources = Set.of();
     private Set<String> missingSources = Set.of();
 
+    /** The arguments of {@link #listMissingSources}. */
+    private final Set<String> sourcePrefixes = new HashSet<>();
+
     /** Returns the graph that {@code job} defines for {@code arguments}. */
     public static JobGraph buildGraph(Job job, List<String> arguments) {
         return buildGraph(job, arguments, Set.of());
@@ -51,6 +54,9 @@ public final class JobGraph {
         JobGraph graph = new JobGraph();
         graph.missingSources = Set.copyOf(missingSources);
         graph.postponedSources = Set.copyOf(postponedSources);
+        if (!missingSources.isEmpty()) {
+            graph.sourcePrefixes.addAll(buildGraph(job, arguments).sourcePrefixes);
+        }
         job.defineGraph(graph, List.copyOf(arguments));
         if (graph.nodes.isEmpty()) {
             throw new IllegalArgumentException("Job '%s' has no source".formatted(job.getName()));
@@ -108,11 +114,15 @@ public final class JobGraph {
     /**
      * Returns the sources that the job's last workers had and that this graph still lacks, while a command replays their exchange log. Code
      * that derives sources from the current state of another system must add its own. They are not read, so their input need not exist.
+     * A source belongs to the longest {@code prefix} of its name that the job passes.
      */
-    public List<String> listMissingSources() {
+    public List<String> listMissingSources(String prefix) {
+        sourcePrefixes.add(prefix);
         List<String> addedNames = listSourceNames();
         return missingSources.stream()
-                .filter(name -> !addedNames.contains(name))
+                .filter(name -> name.startsWith(prefix) && !addedNames.contains(name))
+                .filter(name -> sourcePrefixes.stream()
+                        .noneMatch(other -> other.length() > prefix.length() && name.startsWith(other)))
                 .sorted()
                 .toList();
     }

@@ -55,9 +55,8 @@ public final class KafkaTopics {
             throw new IllegalArgumentException("topics of name='%s' must not be empty".formatted(name));
         }
         String prefix = name + ".";
-        Stream<String> deletedTopics = graph.listMissingSources().stream()
-                .filter(source -> source.startsWith(prefix))
-                .map(source -> source.substring(prefix.length()));
+        Stream<String> deletedTopics =
+                graph.listMissingSources(prefix).stream().map(source -> source.substring(prefix.length()));
         List<String> readTopics = Stream.concat(topics.stream(), deletedTopics)
                 .filter(topic -> !graph.isSourcePostponed(prefix + topic))
                 .toList();

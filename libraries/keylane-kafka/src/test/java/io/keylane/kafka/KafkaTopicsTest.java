@@ -55,7 +55,20 @@ class KafkaTopicsTest extends BrokerFixture {
         assertThat(graph.listSourceNames()).containsExactly("input.orders-eu", "input.orders-us");
     }
 
+    @Test
+    void addsDeletedTopicToPatternWithLongestName() {
+        JobGraph graph = JobGraph.buildGraph(
+                createJob("input", "input.eu"), List.of("kept"), Set.of(), Set.of("input.eu.deleted", "input.gone"));
+
+        assertThat(graph.listSourceNames())
+                .containsExactly("input.gone", "input.kept", "input.eu.deleted", "input.eu.kept");
+    }
+
     private Job createJob() {
+        return createJob("input");
+    }
+
+    private Job createJob(String... patternNames) {
         return new Job() {
             @Override
             public String getName() {
@@ -64,8 +77,10 @@ class KafkaTopicsTest extends BrokerFixture {
 
             @Override
             public void defineGraph(JobGraph graph, List<String> topics) {
-                KafkaTopics.readTopics(graph, "input", topics, name -> KafkaSource.builder(cluster, name)
-                        .build());
+                for (String patternName : patternNames) {
+                    KafkaTopics.readTopics(graph, patternName, topics, name -> KafkaSource.builder(cluster, name)
+                            .build());
+                }
             }
         };
     }

@@ -20,7 +20,7 @@ class ReplayPreparationTest {
 
         @Override
         public void defineGraph(JobGraph graph, List<String> arguments) {
-            Stream.concat(arguments.stream(), graph.listMissingSources().stream())
+            Stream.concat(arguments.stream(), graph.listMissingSources("").stream())
                     .filter(name -> !graph.isSourcePostponed(name))
                     .forEach(name -> graph.readFrom(name, EmptyInputJob.createSource(name)));
         }
