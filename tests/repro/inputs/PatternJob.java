@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 /**
  * Counts the records of each key in the topics "input-.*", and writes "COUNT/VALUE" to the topics "first" and "second".
  * Arguments: the bootstrap servers, and "TOPIC=OFFSET,OFFSET,..." for each topic with end offsets. "wrapped" hides the ranges and start offsets.
+ * "table" adds a broadcast state.
  */
 public final class PatternJob implements Job {
     record Event(String key, String value) {}
@@ -27,6 +28,9 @@ public final class PatternJob implements Job {
     @Override
     public void defineGraph(JobGraph graph, List<String> arguments) {
         KafkaCluster kafka = KafkaCluster.builder(arguments.get(0)).build();
+        if (arguments.contains("table")) {
+            graph.broadcast("rules", KafkaBroadcastSource.create(kafka, "rules", Serializers.STRING, Serializers.STRING));
+        }
         DataStream<Event> results = KafkaTopics.readTopics(graph, "input", KafkaTopics.findTopics(kafka, Pattern.compile("input-.*")),
                         topic -> createSource(kafka, topic, arguments))
                 .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))

@@ -44,6 +44,7 @@ final class ScriptedWorker implements MessageHandler {
     final long incarnation;
     String jobName = "job";
     String graphFingerprint = "graph";
+    String releasedGraphFingerprint = "";
     String destinationId = "destination";
     boolean hasSink = true;
     int taskCount = 2;
@@ -144,7 +145,7 @@ final class ScriptedWorker implements MessageHandler {
                         .toList(),
                 broadcasts,
                 0,
-                "");
+                releasedGraphFingerprint);
     }
 
     @Override

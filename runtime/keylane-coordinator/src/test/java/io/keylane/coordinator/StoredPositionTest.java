@@ -97,6 +97,16 @@ final class StoredPositionTest {
     }
 
     @Test
+    void admitsReleasedVersionOfBoundedSourceAfterAddition() {
+        String fingerprint = startVersion(worker -> {}).graphFingerprint;
+
+        ScriptedWorker upgraded = startVersion(
+                addPartition().andThen(omitEnd(4)).andThen(worker -> worker.releasedGraphFingerprint = fingerprint));
+
+        assertThat(upgraded.refusal).isNull();
+    }
+
+    @Test
     void continuesBoundedSourceWithAddedPartitionAfterSkip() {
         String fingerprint = startVersion(worker -> {}).graphFingerprint;
         startVersion(addPartition().andThen(omitEnd(4)).andThen(worker -> {

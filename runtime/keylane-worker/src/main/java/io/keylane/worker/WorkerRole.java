@@ -107,6 +107,8 @@ public final class WorkerRole implements NodeRole {
                     WorkerConfiguration.getJobName(configuration),
                     Stream.concat(prepared.sharedArguments().stream(), Stream.of(codeHash))
                             .toList(),
+                    Stream.concat(prepared.releasedSharedArguments().stream(), Stream.of(codeHash))
+                            .toList(),
                     prepared.graphs(),
                     prepared.discoveryGraph(),
                     prepared.startPositions(),

@@ -80,7 +80,7 @@ public final class PositionPlanner {
         if (positions.isEmpty() || (position != null && position.offset() != 0)) {
             return false;
         } else if (!job.getLastGraphFingerprint().isEmpty()) {
-            return worker.graphFingerprint().equals(job.getLastGraphFingerprint());
+            return worker.hasGraphFingerprint(job.getLastGraphFingerprint());
         }
         return position != null
                 && position.hasEnded()

@@ -34,6 +34,7 @@ import java.util.stream.Collectors;
  * A job that is ready to run on one worker.
  *
  * @param sharedArguments what all workers must agree on besides the graph and {@code broadcasts}
+ * @param releasedSharedArguments those of release 0.4.0, which included the broadcast sources
  * @param graphs one per task slot, with open sinks; a slot's loop uses its graph in all attempts
  * @param discoveryGraph a graph that no task uses, whose sources and sinks discover partitions
  * @param startPositions each source partition, at the offset where a new job starts
@@ -43,6 +44,7 @@ import java.util.stream.Collectors;
 public record PreparedJob(
         String name,
         List<String> sharedArguments,
+        List<String> releasedSharedArguments,
         List<JobGraph> graphs,
         JobGraph discoveryGraph,
         List<SourcePosition> startPositions,
@@ -120,9 +122,11 @@ public record PreparedJob(
             List<DeclaredSource> sources) {
         graphs.forEach(PreparedJob::openSinks);
         openSinks(discoveryGraph);
+        List<String> sharedArguments = List.copyOf(job.selectSharedArguments(arguments));
         return new PreparedJob(
                 job.getName(),
-                List.copyOf(job.selectSharedArguments(arguments)),
+                sharedArguments,
+                ReleasedSchemas.addBroadcastArguments(sharedArguments, discoveryGraph),
                 List.copyOf(graphs),
                 discoveryGraph,
                 List.copyOf(startPositions),
@@ -137,6 +141,7 @@ public record PreparedJob(
         return new PreparedJob(
                 newName,
                 sharedArguments,
+                releasedSharedArguments,
                 graphs,
                 discoveryGraph,
                 startPositions,
@@ -231,15 +236,17 @@ public record PreparedJob(
      * because a weak credential among the arguments could be guessed from it.
      */
     String computeFingerprint() {
-        return computeFingerprint(describeSchemas(), broadcasts);
+        return computeFingerprint(describeSchemas(), broadcasts, sharedArguments);
     }
 
     /** Returns what release 0.4.0 computed for the same code and arguments. */
     String computeReleasedFingerprint() {
-        return computeFingerprint(ReleasedSchemas.convertSchemas(describeSchemas()), List.of());
+        return computeFingerprint(
+                ReleasedSchemas.convertSchemas(describeSchemas()), List.of(), releasedSharedArguments);
     }
 
-    private String computeFingerprint(List<StateSchema> schemas, List<BroadcastIdentity> identities) {
+    private String computeFingerprint(
+            List<StateSchema> schemas, List<BroadcastIdentity> identities, List<String> arguments) {
         StringBuilder description = new StringBuilder();
         description.append(graphs.get(0).getMaxEventTimeLeadMillis()).append('\n');
         description.append(describeShape());
@@ -255,7 +262,7 @@ public record PreparedJob(
                     ""));
         }
         identities.forEach(description::append);
-        for (String argument : sharedArguments) {
+        for (String argument : arguments) {
             description.append(argument.length()).append(' ').append(argument);
         }
         return hashText(description.toString());

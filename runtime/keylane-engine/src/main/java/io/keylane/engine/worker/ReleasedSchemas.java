@@ -1,6 +1,10 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.JobGraph;
+import io.keylane.api.broadcast.BroadcastState;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.protocol.StateSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +23,20 @@ public final class ReleasedSchemas {
     /** Returns whether {@code stored} is a built-in state to which a later release has added a field. */
     public static boolean hasReleasedFormat(StateSchema stored) {
         return stored.valueFormat().equals(VALUE_FORMATS_BY_STATE.get(stored.state()));
+    }
+
+    /** Release 0.4.0 declared each broadcast source as further shared arguments. It blocks. */
+    static List<String> addBroadcastArguments(List<String> sharedArguments, JobGraph graph) {
+        List<String> arguments = new ArrayList<>(sharedArguments);
+        for (BroadcastState<?, ?> state : graph.getBroadcastStates()) {
+            arguments.add(
+                    "broadcast %s %d".formatted(state.name(), state.source().getActivationDelayMillis()));
+            state.source().getRecords().discoverPartitions().stream()
+                    .map(PartitionOffset::identity)
+                    .distinct()
+                    .forEach(arguments::add);
+        }
+        return List.copyOf(arguments);
     }
 
     public static List<StateSchema> convertSchemas(List<StateSchema> schemas) {

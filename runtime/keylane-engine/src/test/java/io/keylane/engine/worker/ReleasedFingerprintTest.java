@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.KeyedStream;
+import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
@@ -56,6 +57,12 @@ class ReleasedFingerprintTest {
                 case "sessions" ->
                     keyed.window(Windows.createSessions(second.multipliedBy(100)), String::length)
                             .countRecords("operator");
+                case "table" -> {
+                    graph.broadcast(
+                            "rules",
+                            BroadcastSource.<String, String>fromBounded(new InputLog<String>(2), text -> text));
+                    keyed.process("operator", this);
+                }
                 default -> keyed.process("operator", this);
             }
         }
@@ -82,6 +89,7 @@ class ReleasedFingerprintTest {
         "join, b97bc5dc-cb77-3284-a015-ab203c545e50",
         "pattern, 5944e4fa-1157-376c-9c6f-eb6e7b8ba16a",
         "panes, f4a4fb5d-c25b-345b-9f78-b0ef1ca57488",
+        "table, de539574-6072-3b35-a2c1-458ac13fe148",
         "sessions, 18db53a1-1279-3304-8ba9-17f7df252829"
     })
     void computesReleasedFingerprintOfBuiltInOperators(String operator, String expectedFingerprint) {

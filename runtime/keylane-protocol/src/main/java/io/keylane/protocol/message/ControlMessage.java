@@ -141,6 +141,12 @@ public sealed interface ControlMessage extends Message {
                     releasedGraphFingerprint);
         }
 
+        /** Returns whether this release or 0.4.0 has stored {@code fingerprint} for the worker's code and arguments. */
+        public boolean hasGraphFingerprint(String fingerprint) {
+            return !fingerprint.isEmpty()
+                    && (fingerprint.equals(graphFingerprint) || fingerprint.equals(releasedGraphFingerprint));
+        }
+
         public WorkerRegistration withAssignment() {
             return withProcessHistory(true, uptimeMillis);
         }
