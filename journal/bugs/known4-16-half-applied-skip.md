@@ -34,6 +34,7 @@ An earlier version of this entry called that a proof that no fix exists, and gav
 
 **Tests.** `LoggedRecordScenarioTest.refusesSkipOfRecordWithCommittedEffect`, `skipsAllEffectsOfRecordWhileLogHasAll`, `skipsOnlyUnappliedEffectOnRequest` and the script.
 The random simulation compares each logged record's count with the model. Without the counting, the first test failed, and so did five of six seeds.
+With it, 1,000 elastic seeds and 200 with local recovery passed. On real processes, a record that 0.4.0 had logged was refused after the upgrade, and then skipped with the option.
 
 **Cost.**
 
