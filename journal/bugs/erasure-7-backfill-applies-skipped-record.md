@@ -14,7 +14,8 @@ A mirror has other offsets, so a restore on one dropped the skips. A portable sa
 Each skipped record expires in the original at last, so a schedule then lost its fingerprint. A savepoint now keeps those of its base, and a round those of [any in its parent](erasures-2-schedule-loses-fingerprint-of-skip.md), also after a key's rotation
 (`translatesSkipOfExpiredRecordWithFingerprintOfEarlierSavepoint`).
 
-**A record that nothing identifies.** The savepoint may not be portable, or the original may have lost the record before the first portable one. Offsets cannot be counted back, because the original's markers and aborted records have expired too.
+**A record that nothing identifies.** The savepoint may not be portable, or the original may have lost the record before the first portable one. A tester found two more ways: the savepoints with its fingerprint are pruned, or are in another parent
+(`mirror_drops_skip_of_expired_record.py`, cases `prune` and `restore,move`). Offsets cannot be counted back, because the original's markers and aborted records have expired too.
 The restore now keeps such a skip with an unknown offset and an `endOffset` that follows its record. A backfill that starts below that is suspended: its state stays incomplete, the live input continues, and `status` names the offset.
 A portable savepoint bisects for the first position that the original still identifies, to within 1% of the retained input, and later ones keep that fingerprint. Without one, the bound is the restored position. A running replay that has passed the record lowers it.
 If the mirror lacks that later record too, the skip ends, as it does if the mirror lacks an identified record. That assumes retention; a mirror that compaction has changed can still have the earlier record.
