@@ -49,6 +49,9 @@ final class LeadershipMonitor {
 
     private record Follower(int reachableNodeCount, long tick) {}
 
+    /** Identifies this process among those of its name, by its start time in epoch milliseconds. */
+    final long incarnation;
+
     private final Environment environment;
     private final ReplicatedLog log;
     private final BooleanSupplier isLeader;
@@ -74,6 +77,7 @@ final class LeadershipMonitor {
         this.environment = environment;
         this.log = log;
         this.isLeader = isLeader;
+        this.incarnation = environment.getEpochMillis();
         this.startNanos = environment.getMainLoop().getNanos();
     }
 
@@ -148,7 +152,7 @@ final class LeadershipMonitor {
             followerHealth.resetTimeouts(tick);
             retryDelayTicks = tick - retryTick > RETRY_RESET_TICKS ? FIRST_RETRY_TICKS : retryDelayTicks;
             var report = new FollowerReport(
-                    reachableNodeCount, listNodesAndFollowers(), log.describeFailure(), getUptimeMillis());
+                    reachableNodeCount, listNodesAndFollowers(), log.describeFailure(), getUptimeMillis(), incarnation);
             log.getPeerNames().forEach(name -> environment.getTransport().sendMessage(name, report));
         }
         scheduleTick();

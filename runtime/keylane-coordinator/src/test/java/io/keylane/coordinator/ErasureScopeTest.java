@@ -77,7 +77,7 @@ final class ErasureScopeTest {
                 Map.of(),
                 empty.storageMembership(),
                 empty.savepoints(),
-                empty.erasures());
+                empty.erasures(), empty.holders());
         upgraded.log.commitEntry(new Command("", 0, new Change.MergeClusterRecord(record)).toBytes());
         upgraded.runForMillis(5000);
 

@@ -124,7 +124,7 @@ final class WorkerStatusTest {
                 .orElseThrow();
 
         cluster.getCoordinator(cluster.log.getLeaderName())
-                .handleMessage(followerName, new FollowerReport(5, List.of(), "has a stalled disk", 60_000));
+                .handleMessage(followerName, new FollowerReport(5, List.of(), "has a stalled disk", 60_000, 1));
 
         assertThat(cluster.getStatus().diagnosis())
                 .startsWith("Degraded: coordinator '%s' has a stalled disk".formatted(followerName));

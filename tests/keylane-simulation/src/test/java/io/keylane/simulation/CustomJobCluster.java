@@ -155,8 +155,17 @@ final class CustomJobCluster implements Job {
 
     void startCoordinators() {
         coordinators.clear();
+        COORDINATOR_NAMES.forEach(name -> coordinators.add(startCoordinator(name)));
+    }
+
+    void restartCoordinator(int index) {
+        simulation.findRunningNode(COORDINATOR_NAMES.get(index)).crash();
+        coordinators.set(index, startCoordinator(COORDINATOR_NAMES.get(index)));
+    }
+
+    private Coordinator startCoordinator(String name) {
         var settings = new CoordinatorSettings(keyGroupCount, 1, 3, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
-        COORDINATOR_NAMES.forEach(name -> coordinators.add(log.startCoordinator(simulation.startNode(name), settings)));
+        return log.startCoordinator(simulation.startNode(name), settings);
     }
 
     @Override

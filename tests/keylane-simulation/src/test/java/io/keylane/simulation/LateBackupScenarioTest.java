@@ -7,9 +7,11 @@ import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.state.Change;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.BackupMessage;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
@@ -18,7 +20,6 @@ import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.StorageNode;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
-import io.keylane.testsupport.KnownIssue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One of four storage nodes is missing when the coordinators start. */
+/** Storage nodes are missing when the coordinators start. */
 final class LateBackupScenarioTest {
     private static final WorkerSettings WORKER = WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24));
 
@@ -38,7 +39,14 @@ final class LateBackupScenarioTest {
 
     @BeforeEach
     void startJob() {
-        SimulatedNode node = cluster.simulation.startNode("storage-3");
+        startStorageNode("storage-3");
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.startWorker("worker-0", WORKER);
+        assertJobContinues(Duration.ofSeconds(5));
+    }
+
+    private void startStorageNode(String name) {
+        SimulatedNode node = cluster.simulation.startNode(name);
         var disk = new SimulatedDisk();
         var storage = new StorageNode(
                 node,
@@ -49,9 +57,6 @@ final class LateBackupScenarioTest {
                 disk,
                 new SimpleMeterRegistry());
         node.getMainLoop().execute(storage::start);
-        cluster.simulation.runFor(Duration.ofSeconds(2));
-        cluster.startWorker("worker-0", WORKER);
-        assertJobContinues(Duration.ofSeconds(5));
     }
 
     @ParameterizedTest(name = "isReplicaOfFirstShard={0} losesWholeLog={1} changesLeader={2} delaySeconds={3}")
@@ -112,35 +117,178 @@ final class LateBackupScenarioTest {
         assertThat(cluster.getLeader().awaitBackups(null)).isNotDone();
     }
 
-    @KnownIssue("state-2: the nodes that sync the cluster's record are no fixed set, so a leader can miss both.")
-    @Test
-    void failsToKeepChangeOfClusterRecordThatOnlyTwoLateNodesHave() {
-        List<String> lateNames = List.of(findNode(true), findNode(false));
-        int survivingEntryCount = cluster.getCoordinatorEntryCount();
-        Interceptor otherNodes = isolateOtherNodes(lateNames);
-        registerSavepoint("first");
-        cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount);
-        List<Interceptor> lateNodes = lateNames.stream().map(this::isolateNode).toList();
-        network.removeInterceptor(otherNodes);
-        cluster.startCoordinators();
-        cluster.simulation.runFor(Duration.ofSeconds(5));
+    @ParameterizedTest(name = "losesWholeLog={0} changesLeader={1}")
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void keepsChangeOfClusterRecordThatOnlyTwoLateNodesHave(boolean losesWholeLog, boolean changesLeader) {
+        List<Interceptor> lateNodes = loseRegistration(List.of(findNode(true), findNode(false)), losesWholeLog);
+        if (changesLeader) {
+            cluster.changeLeader();
+        }
+        requestRegistration("second", Duration.ofSeconds(60));
+
+        network.removeInterceptor(lateNodes.get(0));
         registerSavepoint("second");
+
+        assertThat(listSavepointPaths()).containsExactlyInAnyOrder("first", "second");
+    }
+
+    @Test
+    void neitherErasesNorDeletesWhileTwoLateNodesMayHaveChange() {
+        cluster.simulation.findRunningNode("worker-0").crash();
+        List<String> lateNames = List.of(findNode(true), findNode(false));
+        loseRegistration(lateNames, false);
+
+        assertThatThrownBy(() -> cluster.getLeader().describeErasureScope("custom"))
+                .hasMessageContainingAll(lateNames.get(0), lateNames.get(1), "Start or decommission");
+        assertThatThrownBy(() -> cluster.getLeader().deleteJob("custom", false))
+                .hasMessageContaining("Start or decommission");
+    }
+
+    @Test
+    void keepsChangeOfTwoLateNodesWhileJobResumesInEarlierTerm() {
+        for (int change = 0; change < 3; change++) {
+            cluster.changeLeader();
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+        }
+        List<String> lateNames = startEmptyNodes();
+        List<Interceptor> lateNodes = loseRegistration(lateNames, true);
+        assertJobContinues(Duration.ofSeconds(10));
+        assertThat(cluster.getClusterState().getIdentity().termOffset()).isPositive();
 
         lateNodes.forEach(network::removeInterceptor);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        assertThatThrownBy(() ->
-                        assertThat(cluster.getLeader().listSavepoints("custom")).hasSize(2))
-                .isInstanceOf(AssertionError.class);
+        assertThat(listSavepointPaths()).containsExactly("first");
+    }
+
+    @Test
+    void keepsConfirmedChangeBesideUnconfirmedOneOfLostLog() {
+        String lateName = findNode(false);
+        int survivingEntryCount = cluster.getCoordinatorEntryCount();
+        Interceptor otherNodes = isolateOtherNodes(List.of(lateName));
+        assertThat(requestRegistration("unconfirmed", Duration.ofSeconds(1))).isFalse();
+        loseEntriesAfter(survivingEntryCount);
+        Interceptor lateNode = isolateNode(lateName);
+        network.removeInterceptor(otherNodes);
+        cluster.startCoordinators();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        registerSavepoint("confirmed");
+
+        loseEntriesAfter(survivingEntryCount);
+        List<Interceptor> holders = listHolders().stream().map(this::isolateNode).toList();
+        network.removeInterceptor(lateNode);
+        cluster.startCoordinators();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        holders.forEach(network::removeInterceptor);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listSavepointPaths()).contains("confirmed");
+    }
+
+    @Test
+    void changesClusterRecordWithoutTwoNodesThroughRollingRestart() {
+        startEmptyNodes().forEach(this::isolateNode);
+
+        for (int index = 0; index < CustomJobCluster.COORDINATORS.size(); index++) {
+            cluster.restartCoordinator(index);
+            cluster.simulation.runFor(Duration.ofSeconds(3));
+            cluster.changeLeader();
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+            registerSavepoint("savepoint-" + index);
+        }
+
+        assertJobContinues(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void changesClusterRecordAfterRestartOnceMissingNodeIsDecommissioned() {
+        List<String> missingNames = startEmptyNodes();
+        missingNames.forEach(this::isolateNode);
+        restartCoordinators();
+        assertJobContinues(Duration.ofSeconds(5));
+        assertThat(requestRegistration("first", Duration.ofSeconds(5))).isFalse();
+
+        var decommission = cluster.getLeader().decommissionNode(missingNames.get(0), true);
+        cluster.runUntil(decommission::isDone);
+
+        assertThat(decommission).isCompleted();
+        registerSavepoint("first");
+    }
+
+    @Test
+    void waitsForNoNodeThatWasLostBeforeRestart() {
+        startEmptyNodes().forEach(this::isolateNode);
+        cluster.simulation.runFor(Duration.ofMinutes(10).plusSeconds(10));
+        restartCoordinators();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        registerSavepoint("first");
+    }
+
+    @Test
+    void confirmsNoChangeOfClusterRecordOnEmptyDecommissionedNode() {
+        String name = findNode(false);
+        cluster.runUntil(cluster.getLeader().decommissionNode(name, true)::isDone);
+        cluster.runUntil(() -> !cluster.getJobRecord().placement().hasReplicaOn(name));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        isolateOtherNodes(List.of(name, findNode(true)));
+
+        assertThat(requestRegistration("first", Duration.ofSeconds(10))).isFalse();
+    }
+
+    /** Adds two nodes, to which no move finishes because they get no placement. */
+    private List<String> startEmptyNodes() {
+        List<String> names = List.of("storage-4", "storage-5");
+        network.addInterceptor((sender, receiver, message) ->
+                names.contains(receiver) && message instanceof PlacementUpdate ? null : message);
+        names.forEach(this::startStorageNode);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        return names;
+    }
+
+    /** Registers a savepoint on {@code lateNames} alone, and starts coordinators that lack it. Returns what isolates these nodes. */
+    private List<Interceptor> loseRegistration(List<String> lateNames, boolean losesWholeLog) {
+        int survivingEntryCount = losesWholeLog ? 0 : cluster.getCoordinatorEntryCount();
+        Interceptor otherNodes = isolateOtherNodes(lateNames);
+        registerSavepoint("first");
+        loseEntriesAfter(survivingEntryCount);
+        List<Interceptor> lateNodes = lateNames.stream().map(this::isolateNode).toList();
+        network.removeInterceptor(otherNodes);
+        cluster.startCoordinators();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        return lateNodes;
+    }
+
+    private void loseEntriesAfter(int survivingEntryCount) {
+        cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount);
     }
 
     private void registerSavepoint(String path) {
-        var job = cluster.getJobRecord();
-        var location = new SavepointLocation("custom", "host", path, job.instanceId(), job.getCompleted(), "", "");
-        while (!cluster.getLeader().tryRegisterSavepoint(new Change.RegisterSavepoint(location, true))) {
+        assertThat(requestRegistration(path, Duration.ofSeconds(5))).isTrue();
+    }
+
+    /** Repeats the request as a command does, and returns whether it is confirmed within {@code timeout}. */
+    private boolean requestRegistration(String path, Duration timeout) {
+        var location = new SavepointLocation("custom", "host", path, path, CheckpointId.INITIAL, "", "");
+        long deadlineNanos = cluster.simulation.getNanos() + timeout.toNanos();
+        while (cluster.simulation.getNanos() < deadlineNanos) {
+            try {
+                if (cluster.getLeader().tryRegisterSavepoint(new Change.RegisterSavepoint(location, true))
+                        && cluster.getLeader().awaitClusterBackup().isDone()) {
+                    return true;
+                }
+            } catch (IllegalStateException exception) {
+                assertThat(exception).hasMessageContaining("Start or decommission");
+            }
             cluster.simulation.runFor(Duration.ofMillis(100));
         }
-        cluster.runUntil(cluster.getLeader().awaitClusterBackup()::isDone);
+        return false;
+    }
+
+    private List<String> listSavepointPaths() {
+        return cluster.getLeader().listSavepoints("custom").stream()
+                .map(SavepointLocation::path)
+                .toList();
     }
 
     /** Commits a record while the leader reaches only {@code reachedNames}. Then the coordinators end, and lose that commit. */

@@ -285,7 +285,7 @@ final class JobController {
         long revision = job == null ? 0 : job.revision();
         if (revision != proposedRevision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal())) {
             Change change = job == null ? planCreation() : planChange(job);
-            if (change != null) {
+            if (change != null && !mayHideRecordChange(change)) {
                 proposedRevision = revision;
                 proposalNanos = context.clock.getNanos();
                 proposeChange(job, revision, change);
@@ -299,6 +299,12 @@ final class JobController {
         } else if (!(job.lifecycle() instanceof Lifecycle.BackingOff) && !needsRenewedStop(job)) {
             answerRequests(job);
         }
+    }
+
+    private boolean mayHideRecordChange(Change change) {
+        return change.affectsClusterRecord()
+                && !(change instanceof Change.RestoreJob)
+                && !storage.recovery.recordQuorum.isRecordComplete();
     }
 
     /** A command that the log cannot hold fails its job, instead of being proposed without end. */

@@ -44,6 +44,7 @@ import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.protocol.message.HealthMessage.FollowerReport;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import io.keylane.protocol.message.LookupMessage.Subscription;
 import io.keylane.protocol.message.Message;
@@ -82,6 +83,7 @@ public final class Leader implements MessageHandler {
             ClusterState state,
             ReplicatedLog log,
             long term,
+            long incarnation,
             AtomicLong sentMessageCount,
             MeterRegistry registry,
             Supplier<List<CoordinatorStatus>> coordinators) {
@@ -92,6 +94,7 @@ public final class Leader implements MessageHandler {
         this.monitors = new JobMonitors(context, storage, registry, coordinators);
         this.controllers = new JobControllers(context, storage);
         this.lookupSubscribers = new LookupSubscribers(context, controllers);
+        storage.recovery.recordQuorum.recordCoordinator(environment.getEndpoint().name(), incarnation);
         storage.recovery.clusterBackups.requireBackup();
         listBackedUpJobs()
                 .forEach(job -> controllers.getController(job.name()).backups.requireBackup(job));
@@ -121,6 +124,8 @@ public final class Leader implements MessageHandler {
                     .filter(job -> job.jobId() == ack.position().jobId())
                     .forEach(
                             job -> controllers.getController(job.name()).backups.handleAck(senderName, ack.position()));
+        } else if (message instanceof FollowerReport report) {
+            storage.recovery.recordQuorum.recordCoordinator(senderName, report.incarnation());
         } else if (message instanceof DirectiveRejection rejection) {
             storage.recovery.handleRejection(rejection.term());
         } else if (message instanceof WorkerReport report) {
@@ -259,10 +264,15 @@ public final class Leader implements MessageHandler {
             throw new IllegalArgumentException("nodes=%s must name each storage node".formatted(nodeNames));
         }
         List<Integer> jobIds = context.state.listUnrecordedJobIds();
-        if (!jobIds.isEmpty()) {
+        if (!jobIds.isEmpty() && canChangeRecord()) {
             context.log.proposeCommand(new Command("", 0, new Change.RecordFormerHolders(jobIds, nodeNames)).toBytes());
         }
         return jobIds.isEmpty();
+    }
+
+    private boolean canChangeRecord() {
+        storage.recovery.recordQuorum.requireHolders();
+        return storage.recovery.recordQuorum.isRecordComplete();
     }
 
     public ErasureScheduler getErasures() {
@@ -270,6 +280,7 @@ public final class Leader implements MessageHandler {
     }
 
     public ErasureScope describeErasureScope(String jobName) {
+        storage.recovery.recordQuorum.requireHolders();
         return ErasureScopes.describeScope(context.state, storage, jobName);
     }
 
@@ -355,6 +366,7 @@ public final class Leader implements MessageHandler {
                     "job='%s' has the running workers %s, which would create it again. End them first"
                             .formatted(controller.jobName, workerNames));
         }
+        storage.recovery.recordQuorum.requireHolders();
         CompletableFuture<Boolean> deletion = new CompletableFuture<>();
         controller.deletion = deletion;
         controller.update();
@@ -368,7 +380,7 @@ public final class Leader implements MessageHandler {
 
     /** Returns whether {@code change} is committed. Otherwise it proposes it, and the caller asks again. */
     public boolean tryRegisterSavepoint(Change.RegisterSavepoint change) {
-        if (!storage.recovery.clusterBackups.isRecordCurrent()) {
+        if (!canChangeRecord()) {
             return false;
         }
         var savepoints = context.state.getSavepoints();
@@ -577,6 +589,16 @@ public final class Leader implements MessageHandler {
         @Override
         public Runnable visitRecordErasure(Change.RecordErasure change) {
             return this::backUpClusterRecord;
+        }
+
+        @Override
+        public Runnable visitSetRecordHolders(Change.SetRecordHolders change) {
+            return this::backUpClusterRecord;
+        }
+
+        @Override
+        public Runnable visitRecordCoordinators(Change.RecordCoordinators change) {
+            return storage.recovery::handleCoordinatorsCommit;
         }
 
         /** A restoration does not call it, because what that adds has come from a backup. */

@@ -60,11 +60,12 @@ final class StatusReporter {
         String leader = context.environment.getEndpoint().name();
         if (controller == null || job == null) {
             int expectedCount = Math.max(Placement.REPLICA_COUNT, context.settings.expectedStorageNodeCount());
+            String recordWait = storage.recovery.recordQuorum.describeWait();
             String reason = controller != null && controller.hasImport()
                     ? "Waiting for the end of an import. If none runs, repeat it, or run \"keylane state discard-import\""
                     : controller == null || controller.workers.getAdmitted().isEmpty()
                             ? "Waiting for a worker"
-                            : "Waiting for storage nodes: %d of %d are available"
+                            : !recordWait.isEmpty() ? "Waiting for " + recordWait : "Waiting for storage nodes: %d of %d are available"
                                     .formatted(
                                             nodes.stream()
                                                     .filter(StorageNodeView::isAvailable)

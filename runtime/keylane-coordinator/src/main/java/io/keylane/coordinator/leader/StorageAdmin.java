@@ -54,6 +54,7 @@ final class StorageAdmin {
             requests.remove();
         }
         if (!requests.isEmpty()
+                && storage.recovery.recordQuorum.isRecordComplete()
                 && (proposedRevision != membership.revision()
                         || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal()))) {
             proposedRevision = membership.revision();
@@ -107,10 +108,16 @@ final class StorageAdmin {
     private boolean tryAnswer(Request request, StorageMembership membership) {
         DecommissionNode change = request.change();
         if (membership.isApplied(change) && isKnown(change.nodeName(), membership)) {
+            abandonNode(change);
             request.result().complete(true);
         } else if (context.clock.hasElapsed(0, context.timeouts.silence())) {
             // A new leader first waits for the reports of all live nodes.
             String refusal = findRefusal(change, membership);
+            if (refusal == null) {
+                abandonNode(change);
+                String wait = storage.recovery.recordQuorum.describeWait();
+                refusal = wait.isEmpty() ? null : "The leader waits for %s, and repeat this command".formatted(wait);
+            }
             if (refusal != null) {
                 request.result().completeExceptionally(new IllegalArgumentException(refusal));
             }
@@ -122,8 +129,15 @@ final class StorageAdmin {
         return request.result().isDone();
     }
 
+    private void abandonNode(DecommissionNode change) {
+        if (change.isDecommissioned()) {
+            storage.abandonNode(change.nodeName());
+        }
+    }
+
     private boolean isKnown(String nodeName, StorageMembership membership) {
         return membership.isDecommissioned(nodeName)
+                || context.state.getRecordHolders().contains(nodeName)
                 || membership.formerHolders().contains(nodeName)
                 || listNodes().stream().anyMatch(node -> node.endpoint().name().equals(nodeName));
     }

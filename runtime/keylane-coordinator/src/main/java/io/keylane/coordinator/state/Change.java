@@ -45,6 +45,10 @@ public sealed interface Change {
         R visitRegisterSavepoint(RegisterSavepoint change);
 
         R visitRecordErasure(RecordErasure change);
+
+        R visitSetRecordHolders(SetRecordHolders change);
+
+        R visitRecordCoordinators(RecordCoordinators change);
     }
 
     <R> R accept(Visitor<R> visitor);
@@ -475,6 +479,32 @@ public sealed interface Change {
         @Override
         public <R> R accept(Visitor<R> visitor) {
             return visitor.visitRecordZone(this);
+        }
+    }
+
+    /** Replaces the holders of the {@link ClusterRecord}, whose revision its command expects. That command names no job. */
+    record SetRecordHolders(List<String> nodeNames) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitSetRecordHolders(this);
+        }
+    }
+
+    /**
+     * Names coordinator processes that ran while the log had each confirmed change of the {@link ClusterRecord}. Its command
+     * names no job, and expects no revision.
+     *
+     * @param incarnationsByName the start time of each process, in epoch milliseconds
+     */
+    record RecordCoordinators(Map<String, Long> incarnationsByName) implements Change {
+        @Override
+        public boolean affectsClusterRecord() {
+            return false;
+        }
+
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitRecordCoordinators(this);
         }
     }
 

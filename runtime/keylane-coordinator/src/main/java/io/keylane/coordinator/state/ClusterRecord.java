@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The replicated state that belongs to no job. Each storage node keeps a backup of it.
  *
  * @param jobs each job that is not deleted; all other ids up to {@code highestJobId} are
+ * @param holders the storage nodes that may confirm its next change, in name order; empty in releases before 0.5.0
  */
 public record ClusterRecord(
         LogIdentity identity,
@@ -16,7 +17,8 @@ public record ClusterRecord(
         Map<String, Integer> retiredAttempts,
         StorageMembership storageMembership,
         SavepointRegistry savepoints,
-        @Nullable ErasureRegistry erasures) {
+        @Nullable ErasureRegistry erasures,
+ List<String> holders) {
 
     /**
      * What orders the logs of one cluster, of which a later one starts again at term 1 after a loss.
@@ -36,8 +38,8 @@ public record ClusterRecord(
             return new LogIdentity(historyId, revision, newTermOffset);
         }
 
-        public LogIdentity advanceRevision() {
-            return historyId == 0 ? this : new LogIdentity(historyId, revision + 1, termOffset);
+        LogIdentity advanceRevision(long minRevision) {
+            return historyId == 0 ? this : new LogIdentity(historyId, Math.max(revision + 1, minRevision), termOffset);
         }
 
         LogIdentity mergeIdentity(LogIdentity other) {
@@ -65,18 +67,22 @@ public record ClusterRecord(
 
     public ClusterRecord withIdentity(LogIdentity newIdentity) {
         return new ClusterRecord(
-                newIdentity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints, erasures);
+                newIdentity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints, erasures, holders);
     }
 
-    /** Returns the next revision of this record. */
+    public ClusterRecord withHolders(List<String> newHolders) {
+        return new ClusterRecord(
+                identity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints, erasures, newHolders);
+    }
+
     public ClusterRecord withJobs(int newHighestJobId, List<KnownJob> newJobs) {
         return new ClusterRecord(
-                identity.advanceRevision(),
+                identity,
                 newHighestJobId,
                 newJobs,
                 retiredAttempts,
                 storageMembership,
                 savepoints,
-                erasures);
+                erasures, holders);
     }
 }

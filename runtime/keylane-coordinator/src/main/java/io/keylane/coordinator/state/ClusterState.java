@@ -54,7 +54,9 @@ public final class ClusterState {
             List<KnownJob> lostJobs,
             Map<String, String> zonesByNode,
             List<String> discardedInstanceIds,
-            @Nullable ErasureRegistry erasures) {}
+            @Nullable ErasureRegistry erasures,
+List<String> recordHolders,
+Map<String, Long> coordinatorIncarnations) {}
 
     private static final int MAX_DISCARDED_INSTANCE_COUNT = 64;
 
@@ -64,6 +66,8 @@ public final class ClusterState {
     private final Map<String, Integer> retiredAttempts = new TreeMap<>();
     private final Map<String, String> zonesByNode = new TreeMap<>();
     private final Deque<String> discardedInstanceIds = new ArrayDeque<>();
+    private final Map<String, Long> coordinatorIncarnations = new TreeMap<>();
+    private List<String> recordHolders = List.of();
     private StorageMembership storageMembership = StorageMembership.INITIAL;
     private SavepointRegistry savepoints = SavepointRegistry.EMPTY;
     private ErasureRegistry erasures = ErasureRegistry.EMPTY;
@@ -72,6 +76,15 @@ public final class ClusterState {
 
     public LogIdentity getIdentity() {
         return identity;
+    }
+
+    /**
+     * A node that a restarted leader has not heard may have unconfirmed revisions of a lost log. Later ones begin at the
+     * coordinators' last start time, so that they supersede those.
+     */
+    public LogIdentity advanceRevision(LogIdentity previous) {
+        return previous.advanceRevision(
+                coordinatorIncarnations.values().stream().max(Long::compare).orElse(0L));
     }
 
     public int getHighestJobId() {
@@ -99,7 +112,18 @@ public final class ClusterState {
                 new TreeMap<>(retiredAttempts),
                 storageMembership,
                 savepoints,
-                erasures);
+                erasures,
+                recordHolders);
+    }
+
+    /** See {@link ClusterRecord#holders}. */
+    public List<String> getRecordHolders() {
+        return recordHolders;
+    }
+
+    /** See {@link Change.RecordCoordinators}. */
+    public Map<String, Long> getCoordinatorIncarnations() {
+        return Collections.unmodifiableMap(coordinatorIncarnations);
     }
 
     public ErasureRegistry getErasures() {
@@ -173,7 +197,7 @@ public final class ClusterState {
         boolean isRestoration =
                 command.change() instanceof Change.MergeClusterRecord || command.change() instanceof Change.RestoreJob;
         if (isApplied && command.change().affectsClusterRecord() && !isRestoration) {
-            identity = identity.advanceRevision();
+            identity = advanceRevision(identity);
         }
         return isApplied;
     }
@@ -192,7 +216,7 @@ public final class ClusterState {
                 listLostJobs(),
                 zonesByNode,
                 listDiscardedInstanceIds(),
-                erasures));
+                erasures, recordHolders, coordinatorIncarnations));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
@@ -204,6 +228,8 @@ public final class ClusterState {
         state.jobIds = new JobIds(stored.highestJobId(), stored.lostJobs());
         state.identity = Objects.requireNonNullElse(stored.identity(), LogIdentity.NONE);
         state.retiredAttempts.putAll(stored.retiredAttempts());
+        state.recordHolders = stored.recordHolders();
+        state.coordinatorIncarnations.putAll(stored.coordinatorIncarnations());
         state.zonesByNode.putAll(stored.zonesByNode());
         state.discardedInstanceIds.addAll(stored.discardedInstanceIds());
         for (JobSnapshot snapshot : stored.jobs()) {
@@ -265,6 +291,7 @@ public final class ClusterState {
             savepoints = savepoints.mergeRegistry(record.savepoints());
             erasures = erasures.mergeRegistry(Objects.requireNonNullElse(record.erasures(), ErasureRegistry.EMPTY));
             storageMembership = storageMembership.mergeMembership(record.storageMembership());
+            recordHolders = record.holders();
         }
         identity = identity.mergeIdentity(record.identity());
         return true;
@@ -441,6 +468,19 @@ public final class ClusterState {
             boolean isCurrent = expectedRevision == erasures.revision();
             erasures = isCurrent ? erasures.putErasure(change.erasure()) : erasures;
             return isCurrent;
+        }
+
+        @Override
+        public Boolean visitSetRecordHolders(Change.SetRecordHolders change) {
+            boolean isCurrent = expectedRevision == identity.revision();
+            recordHolders = isCurrent ? change.nodeNames() : recordHolders;
+            return isCurrent;
+        }
+
+        @Override
+        public Boolean visitRecordCoordinators(Change.RecordCoordinators change) {
+            coordinatorIncarnations.putAll(change.incarnationsByName());
+            return true;
         }
 
         private boolean isCurrent(JobRecord existing) {

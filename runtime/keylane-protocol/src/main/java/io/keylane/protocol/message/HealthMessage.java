@@ -44,7 +44,7 @@ public sealed interface HealthMessage extends Message {
     /** Asks a worker without tasks to measure how many cores {@code threadCount} busy threads get. */
     record SpeedTest(int threadCount) implements HealthMessage {}
 
-    /** Tells the leader which workers and storage nodes a follower can exchange messages with. */
-    record FollowerReport(int reachableNodeCount, List<String> reachableNodes, String failure, long uptimeMillis)
+    /** Tells the leader which workers and storage nodes a follower can exchange messages with. {@code incarnation} identifies its process. */
+    record FollowerReport(int reachableNodeCount, List<String> reachableNodes, String failure, long uptimeMillis, long incarnation)
             implements HealthMessage {}
 }

@@ -103,29 +103,50 @@ public final class ClusterBackups {
     }
 
     /** One node suffices beside failed disks, since a deletion or a directive may be what frees their space. */
-    private boolean isQuorum(Set<String> nodeNames) {
+    private boolean isQuorum(Set<String> syncedNames) {
+        List<String> nodeNames = syncedNames.stream().filter(this::isEligible).toList();
         if (nodeNames.size() != 1) {
             return nodeNames.size() >= Placement.WRITE_QUORUM;
         }
-        List<StorageReport> reports = storage.listLiveReports();
+        List<StorageReport> reports = listEligibleReports();
         return reports.size() > 1
                 && reports.stream()
                         .allMatch(report -> nodeNames.contains(report.endpoint().name())
                                 || !report.diskFailure().isEmpty());
     }
 
+    /** A decommissioned node may be removed once it has no replica, so its backup then confirms nothing. */
+    private boolean isEligible(String nodeName) {
+        return !context.state.getStorageMembership().isDecommissioned(nodeName) || storage.holdsReplica(nodeName);
+    }
+
+    /** Returns the reports of the live nodes that may confirm a change. */
+    List<StorageReport> listEligibleReports() {
+        return storage.listLiveReports().stream()
+                .filter(report -> isEligible(report.endpoint().name()))
+                .toList();
+    }
+
+    List<String> listEligibleNames() {
+        return listEligibleReports().stream().map(report -> report.endpoint().name()).toList();
+    }
+
+    boolean hasNewerBackup(StorageReport report) {
+        return isAhead(findPosition(report));
+    }
+
     void broadcastBackup() {
         storage.listLiveReports().stream()
-                .filter(report -> !isAhead(findPosition(report)))
+                .filter(report -> !hasNewerBackup(report))
                 .forEach(this::sendBackup);
     }
 
     /** Returns whether a node has reported a backup that the log has yet to merge. */
     boolean isAwaitingBackup() {
-        return storage.listLiveReports().stream().anyMatch(report -> isAhead(findPosition(report)));
+        return storage.listLiveReports().stream().anyMatch(this::hasNewerBackup);
     }
 
-    /** Returns whether the record may change without hiding a newer backup. */
+    /** Returns whether the log has merged the backups of the live nodes. {@link RecordQuorum} covers the others. */
     public boolean isRecordCurrent() {
         return !isAwaitingBackup()
                 && (storage.listLiveReports().size() >= Placement.WRITE_QUORUM
@@ -155,7 +176,7 @@ public final class ClusterBackups {
             return null;
         }
         long historyId = HistoryIds.createId(context.environment.createRandom(), hasCreatedFirstJob);
-        return context.state.createClusterRecord().withIdentity(new LogIdentity(historyId, 1, identity.termOffset()));
+        return context.state.createClusterRecord().withIdentity(new LogIdentity(historyId, 1, identity.termOffset())).withHolders(listEligibleNames());
     }
 
     private long countHolders(ClusterRecord record) {

@@ -34,6 +34,7 @@ public final class LogLossRecovery {
     private record Candidate(Change.RestoreJob restoration, BackupPosition position, long arrivalNanos) {}
 
     public final ClusterBackups clusterBackups;
+    public final RecordQuorum recordQuorum;
 
     private final LeaderContext context;
     private final StorageRegistry storage;
@@ -51,6 +52,7 @@ public final class LogLossRecovery {
         this.context = context;
         this.storage = storage;
         this.clusterBackups = new ClusterBackups(context, storage);
+        this.recordQuorum = new RecordQuorum(context, storage, clusterBackups);
     }
 
     public void handleReport(StorageReport report) {
@@ -89,6 +91,10 @@ public final class LogLossRecovery {
         hasProposal = false;
         storage.maskOtherHistories();
         clusterBackups.broadcastBackup();
+    }
+
+    public void handleCoordinatorsCommit() {
+        hasProposal = false;
     }
 
     /** Returns whether the storage nodes have reported something that the log has yet to account for. */
@@ -152,12 +158,12 @@ public final class LogLossRecovery {
         } else if (highestRejectedTerm >= context.getDirectiveTerm()) {
             LogIdentity identity = context.state
                     .getIdentity()
-                    .advanceRevision()
                     .withTermOffset(highestRejectedTerm + 1 - context.term);
-            return createMerge(context.state.createClusterRecord().withIdentity(identity));
+            return createAmendment(context.state.createClusterRecord().withIdentity(identity));
         }
         int highestJobId = findHighestReportedJobId();
-        return highestJobId > context.state.getHighestJobId() ? planReservation(highestJobId) : planRestoration();
+        Command command = highestJobId > context.state.getHighestJobId() ? planReservation(highestJobId) : planRestoration();
+        return command == null && !isPending() ? recordQuorum.planCommand() : command;
     }
 
     /** Without a backup of the cluster's record, any id up to {@code highestJobId} may be that of a job. */
@@ -165,7 +171,7 @@ public final class LogLossRecovery {
         ClusterRecord record = context.state.createClusterRecord();
         Stream<KnownJob> lostJobs = IntStream.rangeClosed(record.highestJobId() + 1, highestJobId)
                 .mapToObj(jobId -> new KnownJob(jobId, "", findReportingNode(jobId)));
-        return createMerge(record.withJobs(
+        return createAmendment(record.withJobs(
                 highestJobId, Stream.concat(record.jobs().stream(), lostJobs).toList()));
     }
 
@@ -183,7 +189,7 @@ public final class LogLossRecovery {
             List<KnownJob> otherJobs = record.jobs().stream()
                     .filter(known -> known.jobId() != backup.jobId())
                     .toList();
-            return createMerge(record.withJobs(record.highestJobId(), otherJobs));
+            return createAmendment(record.withJobs(record.highestJobId(), otherJobs));
         }
         return JobBackups.isAwaitingHolder(context, storage, backup, candidate.arrivalNanos)
                 ? null
@@ -217,6 +223,12 @@ public final class LogLossRecovery {
 
     private boolean isLost(int jobId) {
         return context.state.listLostJobs().stream().anyMatch(job -> job.jobId() == jobId);
+    }
+
+    /** Jobs may need {@code record} to resume. While a later revision could hide a lost change, it keeps the present one. */
+    private Command createAmendment(ClusterRecord record) {
+        return createMerge(
+                recordQuorum.isRecordComplete() ? record.withIdentity(context.state.advanceRevision(record.identity())) : record);
     }
 
     private static Command createMerge(ClusterRecord record) {

@@ -248,8 +248,9 @@ public final class EditScheduler {
                     job.recoveryPoint().getEventTime().expiryLimit());
             directive = new EditDirective(receiver.request.editorId(), EditStatus.GRANTED, "", grant);
         } else {
+            String recordWait = job == null ? storage.recovery.recordQuorum.describeWait() : "";
             String reason = job == null || !storage.hasQuorumReported(job)
-                    ? "the storage nodes"
+                    ? (recordWait.isEmpty() ? "the storage nodes" : recordWait)
                     : !job.isEditable()
                             ? "a worker of job='%s' to complete an aligned checkpoint".formatted(jobName)
                             : "job='%s' %s up to checkpoint %s"

@@ -22,7 +22,7 @@ public final class ErasureScopes {
     private ErasureScopes() {}
 
     static boolean isScopeKnown(StorageRegistry storage) {
-        return storage.recovery.clusterBackups.isRecordCurrent() && !storage.recovery.isPending();
+        return storage.recovery.recordQuorum.isRecordComplete() && !storage.recovery.isPending();
     }
 
     /** @throws IllegalStateException while the log may still gain what the storage nodes know */

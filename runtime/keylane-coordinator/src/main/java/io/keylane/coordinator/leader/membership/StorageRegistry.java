@@ -26,6 +26,7 @@ import io.keylane.protocol.message.EditMessage.JobDeletion;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -122,6 +123,9 @@ public final class StorageRegistry {
     /** By job name, the nodes that none of its workers reaches. */
     private final Map<String, Set<String>> cutOffNodes = new HashMap<>();
 
+    /** See {@link #abandonNode}. */
+    private final Set<String> abandonedNames = new HashSet<>();
+
     public StorageRegistry(LeaderContext context) {
         this.context = context;
         this.recovery = new LogLossRecovery(context, this);
@@ -139,6 +143,7 @@ public final class StorageRegistry {
         boolean isNewProcess = node.report == null || node.report.incarnation() != report.incarnation();
         node.endpoint = report.endpoint();
         node.report = report;
+        abandonedNames.remove(report.endpoint().name());
         node.detector.recordMessage();
         if (report.diskFailure().isEmpty()) {
             node.lastAvailableNanos = context.clock.getNanos();
@@ -277,6 +282,26 @@ public final class StorageRegistry {
     public @Nullable StorageReport findReport(String nodeName) {
         Node node = nodes.get(nodeName);
         return node == null ? null : node.report;
+    }
+
+    /** Records an operator's statement that a dead node will not return. This leader then waits for none of its backups. */
+    public void abandonNode(String nodeName) {
+        Node node = nodes.get(nodeName);
+        if (node == null || node.report == null || !node.detector.isAlive()) {
+            abandonedNames.add(nodeName);
+        }
+    }
+
+    public boolean isAbandoned(String nodeName) {
+        return abandonedNames.contains(nodeName);
+    }
+
+    /** Returns whether the node has been unavailable for longer than the shard move delay. */
+    public boolean isLost(String nodeName) {
+        Node node = nodes.get(nodeName);
+        return node == null
+                ? context.clock.hasElapsed(0, context.timeouts.shardMoveDelay())
+                : node.getHealth() == StorageNodeView.Health.LOST;
     }
 
     public boolean holdsReplica(String nodeName) {
