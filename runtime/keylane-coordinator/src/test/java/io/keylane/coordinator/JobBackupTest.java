@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.leader.backup.BackupHolders;
 import io.keylane.coordinator.state.Change;
-import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.Command;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
@@ -21,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,15 +133,44 @@ final class JobBackupTest {
         List<NodeEndpoint> nodes =
                 Stream.of("a", "b", "c", "d").map(SimulatedNode::createEndpoint).toList();
         var placement = new Placement(2, nodes, new int[] {0, 1, 2}, List.of(new ShardMove(0, 2, 3, true)));
-        var state = new ClusterState();
-        var holders = new BackupHolders(state, placement);
+        var holders = new BackupHolders(placement, name -> false);
 
         assertThat(holders.hasQuorum(Set.of("a", "b")::contains)).isTrue();
         assertThat(holders.hasQuorum(Set.of("a", "c", "d")::contains)).isTrue();
         assertThat(holders.hasQuorum(Set.of("a", "c")::contains)).isFalse();
         assertThat(holders.hasQuorum(Set.of("a", "d")::contains)).isFalse();
-        state.applyCommand(new Command("", 0, new Change.DecommissionNode("d", true, false)));
-        assertThat(holders.hasQuorum(Set.of("a", "c")::contains)).isTrue();
+        assertThat(new BackupHolders(placement, "d"::equals).hasQuorum(Set.of("a", "c")::contains)).isTrue();
+    }
+
+    @ParameterizedTest(name = "isAlreadyDecommissioned={0}")
+    @ValueSource(booleans = {false, true})
+    void continuesOnceLostTargetOfJointMoveIsDecommissioned(boolean isAlreadyDecommissioned) {
+        var large = new ScriptedCluster(1, 6);
+        List<ScriptedWorker> workers = large.startWorkers();
+        large.runUntilState(JobState.RUNNING, 1);
+        large.runForMillis(2000);
+        workers.get(0).acceptsPlacements = false;
+        Placement placement = large.getJob().placement();
+        IntFunction<String> toName = node -> placement.nodes().get(node).name();
+        large.getLeader().decommissionNode(toName.apply(placement.getReplica(0, 0)), true);
+        Supplier<Stream<ShardMove>> jointMoves = () ->
+                large.getJob().placement().moves().stream().filter(move -> move.shard() == 0 && move.isJoint());
+        large.runUntil(() -> jointMoves.get().findAny().isPresent(), 5000);
+        String targetName = toName.apply(jointMoves.get().findAny().orElseThrow().toNode());
+        large.crashNode(targetName);
+        large.crashNode(toName.apply(placement.getReplica(0, 1)));
+        if (isAlreadyDecommissioned) {
+            large.log.commitEntry(new Command("", 1, new Change.DecommissionNode(targetName, true, false)).toBytes());
+        }
+        large.log.changeLeader();
+        large.runForMillis(5000);
+        assertThat(large.getLeader().awaitBackups("job")).isNotDone();
+
+        large.getLeader().decommissionNode(targetName, true);
+        large.runForMillis(5000);
+
+        assertThat(large.getLeader().awaitBackups("job")).isDone();
+        assertThat(large.getJob().placement().moves()).noneMatch(move -> toName.apply(move.toNode()).equals(targetName));
     }
 
     private Interceptor dropBackupsTo(List<String> nodeNames) {

@@ -91,6 +91,9 @@ final class CustomJobCluster implements Job {
 
     Serializer<Event> recordSerializer = Serializers.forRecord(Event.class);
 
+    /** Applies from the next start of a coordinator. */
+    CoordinatorSettings.Timeouts timeouts = CoordinatorSettings.Timeouts.DEFAULTS;
+
     private final StorageSettings storage;
     private final CoordinatorSettings.Checkpoints checkpoints;
     private final int keyGroupCount;
@@ -164,7 +167,7 @@ final class CustomJobCluster implements Job {
     }
 
     private Coordinator startCoordinator(String name) {
-        var settings = new CoordinatorSettings(keyGroupCount, 1, 3, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
+        var settings = new CoordinatorSettings(keyGroupCount, 1, 3, checkpoints, timeouts);
         return log.startCoordinator(simulation.startNode(name), settings);
     }
 

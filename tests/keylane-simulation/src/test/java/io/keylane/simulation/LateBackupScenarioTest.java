@@ -108,6 +108,37 @@ final class LateBackupScenarioTest {
     }
 
     @Test
+    void restoresEndOfMoveToDecommissionedNodeWhoseHoldersStartLate() {
+        setShardMoveDelay(Duration.ofSeconds(5));
+        List<String> holderNames = listHolders();
+        String learnerName = findNode(false);
+        cluster.runUntil(cluster.getLeader().decommissionNode(learnerName, true)::isDone);
+        Interceptor lostNode = isolateNode(holderNames.get(0));
+        int[] survivingEntryCount = {0};
+        cluster.runUntil(() -> {
+            boolean hasMoved = listHolders().contains(learnerName);
+            survivingEntryCount[0] = hasMoved ? survivingEntryCount[0] : cluster.getCoordinatorEntryCount();
+            return hasMoved;
+        });
+        Interceptor outdatedNode = isolateNode(holderNames.get(1));
+        cluster.simulation.runFor(Duration.ofMillis(500));
+        assertThat(cluster.getLeader().awaitBackups(null)).isDone();
+        loseEntriesAfter(survivingEntryCount[0]);
+        cluster.startWorker("worker-0", WORKER);
+        List.of(lostNode, outdatedNode).forEach(network::removeInterceptor);
+
+        startCoordinatorsBefore(List.of(holderNames.get(2), learnerName), false, 60);
+
+        assertJobContinues(Duration.ofSeconds(10));
+    }
+
+    private void setShardMoveDelay(Duration delay) {
+        cluster.timeouts = cluster.timeouts.withFailureDetection(cluster.timeouts.silence(), delay);
+        restartCoordinators();
+        assertJobContinues(Duration.ofSeconds(5));
+    }
+
+    @Test
     void confirmsNoChangeOfClusterRecordThatOnlyOneNodeHas() {
         isolateOtherNodes(List.of(findNode(true)));
 
@@ -217,10 +248,11 @@ final class LateBackupScenarioTest {
 
     @Test
     void waitsForNoNodeThatWasLostBeforeRestart() {
+        setShardMoveDelay(Duration.ofSeconds(5));
         startEmptyNodes().forEach(this::isolateNode);
-        cluster.simulation.runFor(Duration.ofMinutes(10).plusSeconds(10));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
         restartCoordinators();
-        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
 
         registerSavepoint("first");
     }

@@ -87,7 +87,7 @@ final class LookupSubscribers {
         });
         // These nodes relay the notice to a reader that misses it, and has its layout.
         var relay = new Subscription(jobName, getVersion(job), 0);
-        new BackupHolders(context.state, job.placement())
+        new BackupHolders(job.placement(), nodeName -> false)
                 .listNames()
                 .forEach(nodeName -> sendNotice(nodeName, relay, job, watermarks));
     }

@@ -7,7 +7,6 @@ import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.StorageNodeStatus;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
-import io.keylane.coordinator.leader.backup.BackupHolders;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.checkpoint.WorkerProgress;
 import io.keylane.coordinator.leader.context.LeaderContext;
@@ -209,7 +208,7 @@ final class StatusReporter {
                 ? shards.describeMissingQuorum()
                 : context.barrier.isAckOverdue(job.jobId())
                         ? "the last commit lacks its backup on a quorum of %s"
-                                .formatted(new BackupHolders(context.state, job.placement()).listNames())
+                                .formatted(storage.getHolders(job).listNames())
                         : tracker.describeDelay(job.decidedEpoch() + 1);
         if (controller.backups.isAwaitingBackup(job)) {
             return new Condition(

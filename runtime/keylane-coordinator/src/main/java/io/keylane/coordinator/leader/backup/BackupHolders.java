@@ -1,6 +1,5 @@
 package io.keylane.coordinator.leader.backup;
 
-import io.keylane.coordinator.state.ClusterState;
 import io.keylane.protocol.Placement;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,8 +9,11 @@ import java.util.stream.Stream;
 /**
  * The storage nodes that sync a job's backup: the replicas of its shard 0. While a move of that shard is joint, a quorum
  * needs two nodes of both replica sets. So the quorums of two consecutive placement versions always share a node.
+ *
+ * @param isAbandoned selects the lost learners that an operator has given up, since the cancellation of a move needs a quorum
+ *     too. A decommission mark does not imply that: a move to such a node can finish.
  */
-public record BackupHolders(ClusterState state, Placement placement) {
+public record BackupHolders(Placement placement, Predicate<String> isAbandoned) {
     public List<String> listNames() {
         return streamReplicaSets().flatMap(List::stream).distinct().toList();
     }
@@ -21,11 +23,10 @@ public record BackupHolders(ClusterState state, Placement placement) {
                 .allMatch(names -> names.stream().filter(isCounted).count() >= Placement.WRITE_QUORUM);
     }
 
-    /** Decommissioning a lost learner ends the wait for it, since the cancellation of its move needs a quorum too. */
     private Stream<List<String>> streamReplicaSets() {
         Stream<List<String>> jointSets = placement.moves().stream()
                 .filter(move -> move.shard() == 0 && move.isJoint())
-                .filter(move -> !state.getStorageMembership().isDecommissioned(getName(move.toNode())))
+                .filter(move -> !isAbandoned.test(getName(move.toNode())))
                 .map(move -> streamReplicas()
                         .mapToObj(node -> getName(node == move.fromNode() ? move.toNode() : node))
                         .toList());

@@ -111,7 +111,7 @@ public final class JobBackups {
     }
 
     private PendingBackup createPendingBackup(JobRecord job) {
-        var holders = new BackupHolders(context.state, job.placement());
+        BackupHolders holders = storage.getHolders(job);
         return new PendingBackup(
                 getPosition(job), context.clock.getNanos(), names -> holders.hasQuorum(names::contains));
     }
@@ -223,7 +223,7 @@ public final class JobBackups {
     /** Returns whether a node may yet report a backup that is ahead of {@code job}, in a wait that began at {@code startNanos}. */
     static boolean isAwaitingHolder(LeaderContext context, StorageRegistry storage, JobRecord job, long startNanos) {
         return !context.clock.hasElapsed(startNanos, HOLDER_TIMEOUT)
-                && new BackupHolders(context.state, job.placement())
+                && storage.getHolders(job)
                         .listNames().stream().anyMatch(name -> storage.findReport(name) == null);
     }
 
@@ -288,6 +288,6 @@ public final class JobBackups {
     }
 
     private List<String> listHolders(JobRecord job) {
-        return new BackupHolders(context.state, job.placement()).listNames();
+        return storage.getHolders(job).listNames();
     }
 }

@@ -333,8 +333,8 @@ public final class StorageRegistry {
         return getHolders(job).hasQuorum(name -> hasReportedNoNewerBackup(name, job));
     }
 
-    private BackupHolders getHolders(JobRecord job) {
-        return new BackupHolders(context.state, job.placement());
+    public BackupHolders getHolders(JobRecord job) {
+        return new BackupHolders(job.placement(), this::isAbandoned);
     }
 
     private boolean hasReportedNoNewerBackup(String nodeName, JobRecord job) {
