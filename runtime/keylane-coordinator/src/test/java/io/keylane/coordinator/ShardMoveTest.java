@@ -196,6 +196,32 @@ final class ShardMoveTest {
     }
 
     @Test
+    void restoresLostReplicasOnceShardZeroHasQuorumAgain() {
+        cluster.runForMillis(2000);
+        cluster.storageNodes.forEach(
+                node -> node.laggingShards = IntStream.range(0, 16).toArray());
+        var request = cluster.getLeader().decommissionNode("storage-0", true);
+        cluster.runUntil(request::isDone, 500);
+        request.join();
+        int[] replicas = cluster.getJob().placement().replicas();
+        assertThat(Arrays.copyOf(replicas, Placement.REPLICA_COUNT)).contains(1, 2);
+        cluster.simulation.findRunningNode("storage-1").setPaused(true);
+        cluster.simulation.findRunningNode("storage-2").setPaused(true);
+        cluster.runForMillis(35_000);
+        finishRepairs();
+        cluster.runForMillis(10_000);
+
+        // No commit has its backup, and real workers would complete no checkpoint.
+        assertThat(cluster.getJob().placement().replicas()).isEqualTo(replicas);
+        assertThat(getMoves()).noneMatch(ShardMove::isJoint);
+        assertThat(cluster.getStatus().diagnosis()).contains("fewer than 2 available replicas");
+
+        cluster.simulation.findRunningNode("storage-1").setPaused(false);
+        cluster.runForMillis(10_000);
+        assertMovedOff(0, 2);
+    }
+
+    @Test
     void isNotBalancedWhileUnavailableOrLaggingReplicaPreventsMoves() {
         cluster.runForMillis(2000);
         assertThat(cluster.getLeader().describeCluster().isBalanced()).isTrue();
