@@ -13,5 +13,7 @@ With one lost node started on an empty directory, both commands succeed (`--case
 |---|---|
 | Reveal the commit if no quorum is alive | The last replica would apply a commit that only it has backed up. If the coordinators then lose their logs and it starts late, that is state-2 again. |
 | Pin the previous checkpoint | A new leader lacks its recovery point, and a savepoint's registration would still wait. |
+| Confirm a registration with one node | It contradicts the [read quorum](state-2-late-cluster-record.md). Of three nodes, a leader that hears two cannot tell a dead third from a late one with a registration. So either one dead node blocks all savepoints after a restart of the coordinators, or that registration can be lost, and an erasure misses the savepoint. |
+| Exports only, of a checkpoint that the last replica has applied | A new leader sends no directive, and so no pin, until two nodes have its record. It does not know whether its predecessor had confirmed that. |
 
 **Test.** `JobBackupTest.failsToConfirmPinWithOneReplica`.

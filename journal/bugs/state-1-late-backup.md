@@ -46,13 +46,13 @@ The new cases of `JobBackupTest` and `CoordinatorBackupsTest` were not run witho
 | `restoresCommitThatOnlyLateNodeHasSynced` and the script | They waited for output after one sync, which is the bug. They now run the same faults with or without that output. |
 | `syncsCommitsOnOtherNodeIfNoHolderAnswers`, and two cases of `CoordinatorLossScenarioTest` | They required that one sync suffices. They now require that two do, and one does not. |
 | `continuesWithoutMissingNodeAfterTimeout` | The missing node is now a holder, since no other one is awaited. |
-| `ShardMoveTest.restoresLostReplicasOnDecommissionedNodeIfNoOtherCanTakeThem` | Its scripted workers committed without two replicas of shard 0. Two other nodes are lost now. |
+| `ShardMoveTest.restoresLostReplicasOnDecommissionedNodeIfNoOtherCanTakeThem` | Its scripted workers committed without two replicas of shard 0. Two other nodes are lost now. `restoresLostReplicasOnceShardZeroHasQuorumAgain` has the former faults: no replica changes while shard 0 lacks its quorum, and then all moves finish. Its former assertion, that other moves finish meanwhile, still fails; real workers complete no checkpoint then. |
 | `LookupScenarioTest.hedgesAroundPausedReplica` | It timed the second lookup of a new client, whose first one spends the hedge budget. That took 24.4 ms before and 25.9 ms after the fix, with a limit of 25 ms. One of 30 seeds exceeded it before, and three after. A client that has learned the latency is no remedy: it takes 20 to 35 ms. It then ran 20 seeds, of which 15 had to keep the limit, which a second reader found looser. On later code the original seed keeps 25 ms again, so the original test is back, beside one with 20 other seeds. Seven of 300 seeds exceed 25 ms, by up to 11.5 ms. |
 
 **Cost.** A commit waits for the second fastest of three syncs; that was not measured. While the leader reaches only one replica of shard 0, the job publishes nothing, even if the workers reach two. After an election it then also starts no move of another shard,
 and its readers get no notices. If the target of a joint move of shard 0 and a remaining replica both fail, the job waits until one returns or the target is decommissioned. With a single live storage node, admin responses time out.
 
-**What remains** (state-2 in the README). The nodes that sync the cluster's record are no fixed set, so a leader can miss both, and its next change hides theirs (`failsToKeepChangeOfClusterRecordThatOnlyTwoLateNodesHave`).
+**What remained** has [its own fix](state-2-late-cluster-record.md). The nodes that synced the cluster's record were no fixed set, so a leader could miss both, and its next change hid theirs.
 A majority of all nodes would close that, but an empty log does not know the nodes, and the loss of a majority would block the restore on new ones. That was not built.
 Beyond the assumptions, by reading: a commit is lost if one of its two holders loses its disk and the other starts over 30 s late.
 

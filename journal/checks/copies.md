@@ -25,6 +25,6 @@ If the bucket refuses only the copy, `savepoint create` exits with 1 although th
 
 ## Only read, and untried
 
-- A joint move of shard 0 to a decommissioned node, as a last resort, needs only the old quorum. So the quorums before and after its end need not share a node.
+- A joint move of shard 0 to a decommissioned node, as a last resort, needs only the old quorum. So the quorums before and after its end need not share a node. That was later shown, as [copies-3](../bugs/copies-3-move-to-decommissioned-node.md).
 - In a stopped job, a move stays joint, so the wait for a lost target and a second holder is no short window there.
 - Not run: schedules and real quotas beside manifest copies, concurrent writers of one copy, the project's S3 test server, several jobs beside a missing quorum, and a watermark that 0.4.0 has lowered.

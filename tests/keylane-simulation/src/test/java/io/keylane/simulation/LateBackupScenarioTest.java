@@ -20,6 +20,7 @@ import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.StorageNode;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.testsupport.KnownIssue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -161,6 +162,20 @@ final class LateBackupScenarioTest {
         registerSavepoint("second");
 
         assertThat(listSavepointPaths()).containsExactlyInAnyOrder("first", "second");
+    }
+
+    @KnownIssue("state-2: the other nodes have no record that names the new one, so a leader does not wait for it.")
+    @Test
+    void failsToKeepChangeOfNodeThatJoinedDuringOutage() {
+        List<String> lateNames = List.of(findNode(true), "storage-4");
+        startStorageNode("storage-4");
+        List<Interceptor> lateNodes = loseRegistration(lateNames, false);
+        registerSavepoint("second");
+
+        lateNodes.forEach(network::removeInterceptor);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() -> assertThat(listSavepointPaths()).contains("first")).isInstanceOf(AssertionError.class);
     }
 
     @Test
