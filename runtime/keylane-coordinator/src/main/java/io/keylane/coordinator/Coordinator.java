@@ -171,7 +171,15 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         handleLeadershipLoss();
         LOG.info("Leading in term={}", term);
         leader = new Leader(
-                environment, settings, state, log, term, leadership.incarnation, sentMessageCount, meterRegistry, leadership::listCoordinators);
+                environment,
+                settings,
+                state,
+                log,
+                term,
+                leadership.incarnation,
+                sentMessageCount,
+                meterRegistry,
+                leadership::listCoordinators);
     }
 
     @Override

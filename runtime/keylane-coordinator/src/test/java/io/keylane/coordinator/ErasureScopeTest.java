@@ -77,7 +77,8 @@ final class ErasureScopeTest {
                 Map.of(),
                 empty.storageMembership(),
                 empty.savepoints(),
-                empty.erasures(), empty.holders());
+                empty.erasures(),
+                empty.holders());
         upgraded.log.commitEntry(new Command("", 0, new Change.MergeClusterRecord(record)).toBytes());
         upgraded.runForMillis(5000);
 

@@ -139,7 +139,8 @@ final class JobBackupTest {
         assertThat(holders.hasQuorum(Set.of("a", "c", "d")::contains)).isTrue();
         assertThat(holders.hasQuorum(Set.of("a", "c")::contains)).isFalse();
         assertThat(holders.hasQuorum(Set.of("a", "d")::contains)).isFalse();
-        assertThat(new BackupHolders(placement, "d"::equals).hasQuorum(Set.of("a", "c")::contains)).isTrue();
+        assertThat(new BackupHolders(placement, "d"::equals).hasQuorum(Set.of("a", "c")::contains))
+                .isTrue();
     }
 
     @ParameterizedTest(name = "isAlreadyDecommissioned={0}")
@@ -153,10 +154,11 @@ final class JobBackupTest {
         Placement placement = large.getJob().placement();
         IntFunction<String> toName = node -> placement.nodes().get(node).name();
         large.getLeader().decommissionNode(toName.apply(placement.getReplica(0, 0)), true);
-        Supplier<Stream<ShardMove>> jointMoves = () ->
-                large.getJob().placement().moves().stream().filter(move -> move.shard() == 0 && move.isJoint());
+        Supplier<Stream<ShardMove>> jointMoves =
+                () -> large.getJob().placement().moves().stream().filter(move -> move.shard() == 0 && move.isJoint());
         large.runUntil(() -> jointMoves.get().findAny().isPresent(), 5000);
-        String targetName = toName.apply(jointMoves.get().findAny().orElseThrow().toNode());
+        String targetName =
+                toName.apply(jointMoves.get().findAny().orElseThrow().toNode());
         large.crashNode(targetName);
         large.crashNode(toName.apply(placement.getReplica(0, 1)));
         if (isAlreadyDecommissioned) {
@@ -170,7 +172,8 @@ final class JobBackupTest {
         large.runForMillis(5000);
 
         assertThat(large.getLeader().awaitBackups("job")).isDone();
-        assertThat(large.getJob().placement().moves()).noneMatch(move -> toName.apply(move.toNode()).equals(targetName));
+        assertThat(large.getJob().placement().moves())
+                .noneMatch(move -> toName.apply(move.toNode()).equals(targetName));
     }
 
     private Interceptor dropBackupsTo(List<String> nodeNames) {

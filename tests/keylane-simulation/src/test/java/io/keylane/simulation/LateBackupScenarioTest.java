@@ -175,7 +175,8 @@ final class LateBackupScenarioTest {
         lateNodes.forEach(network::removeInterceptor);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        assertThatThrownBy(() -> assertThat(listSavepointPaths()).contains("first")).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> assertThat(listSavepointPaths()).contains("first"))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -221,7 +222,8 @@ final class LateBackupScenarioTest {
         registerSavepoint("confirmed");
 
         loseEntriesAfter(survivingEntryCount);
-        List<Interceptor> holders = listHolders().stream().map(this::isolateNode).toList();
+        List<Interceptor> holders =
+                listHolders().stream().map(this::isolateNode).toList();
         network.removeInterceptor(lateNode);
         cluster.startCoordinators();
         cluster.simulation.runFor(Duration.ofSeconds(5));

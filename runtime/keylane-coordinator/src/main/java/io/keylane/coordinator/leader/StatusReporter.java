@@ -64,12 +64,14 @@ final class StatusReporter {
                     ? "Waiting for the end of an import. If none runs, repeat it, or run \"keylane state discard-import\""
                     : controller == null || controller.workers.getAdmitted().isEmpty()
                             ? "Waiting for a worker"
-                            : !recordWait.isEmpty() ? "Waiting for " + recordWait : "Waiting for storage nodes: %d of %d are available"
-                                    .formatted(
-                                            nodes.stream()
-                                                    .filter(StorageNodeView::isAvailable)
-                                                    .count(),
-                                            expectedCount);
+                            : !recordWait.isEmpty()
+                                    ? "Waiting for " + recordWait
+                                    : "Waiting for storage nodes: %d of %d are available"
+                                            .formatted(
+                                                    nodes.stream()
+                                                            .filter(StorageNodeView::isAvailable)
+                                                            .count(),
+                                                    expectedCount);
             return new StatusResponse(
                     controller == null ? "" : controller.jobName,
                     JobState.STARTING,

@@ -18,7 +18,7 @@ public record ClusterRecord(
         StorageMembership storageMembership,
         SavepointRegistry savepoints,
         @Nullable ErasureRegistry erasures,
- List<String> holders) {
+        List<String> holders) {
 
     /**
      * What orders the logs of one cluster, of which a later one starts again at term 1 after a loss.
@@ -77,12 +77,6 @@ public record ClusterRecord(
 
     public ClusterRecord withJobs(int newHighestJobId, List<KnownJob> newJobs) {
         return new ClusterRecord(
-                identity,
-                newHighestJobId,
-                newJobs,
-                retiredAttempts,
-                storageMembership,
-                savepoints,
-                erasures, holders);
+                identity, newHighestJobId, newJobs, retiredAttempts, storageMembership, savepoints, erasures, holders);
     }
 }

@@ -55,8 +55,8 @@ public final class ClusterState {
             Map<String, String> zonesByNode,
             List<String> discardedInstanceIds,
             @Nullable ErasureRegistry erasures,
-List<String> recordHolders,
-Map<String, Long> coordinatorIncarnations) {}
+            List<String> recordHolders,
+            Map<String, Long> coordinatorIncarnations) {}
 
     private static final int MAX_DISCARDED_INSTANCE_COUNT = 64;
 
@@ -216,7 +216,9 @@ Map<String, Long> coordinatorIncarnations) {}
                 listLostJobs(),
                 zonesByNode,
                 listDiscardedInstanceIds(),
-                erasures, recordHolders, coordinatorIncarnations));
+                erasures,
+                recordHolders,
+                coordinatorIncarnations));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {

@@ -45,6 +45,7 @@ public sealed interface HealthMessage extends Message {
     record SpeedTest(int threadCount) implements HealthMessage {}
 
     /** Tells the leader which workers and storage nodes a follower can exchange messages with. {@code incarnation} identifies its process. */
-    record FollowerReport(int reachableNodeCount, List<String> reachableNodes, String failure, long uptimeMillis, long incarnation)
+    record FollowerReport(
+            int reachableNodeCount, List<String> reachableNodes, String failure, long uptimeMillis, long incarnation)
             implements HealthMessage {}
 }

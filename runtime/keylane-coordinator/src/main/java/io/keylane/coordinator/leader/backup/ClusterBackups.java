@@ -128,7 +128,9 @@ public final class ClusterBackups {
     }
 
     List<String> listEligibleNames() {
-        return listEligibleReports().stream().map(report -> report.endpoint().name()).toList();
+        return listEligibleReports().stream()
+                .map(report -> report.endpoint().name())
+                .toList();
     }
 
     boolean hasNewerBackup(StorageReport report) {
@@ -176,7 +178,10 @@ public final class ClusterBackups {
             return null;
         }
         long historyId = HistoryIds.createId(context.environment.createRandom(), hasCreatedFirstJob);
-        return context.state.createClusterRecord().withIdentity(new LogIdentity(historyId, 1, identity.termOffset())).withHolders(listEligibleNames());
+        return context.state
+                .createClusterRecord()
+                .withIdentity(new LogIdentity(historyId, 1, identity.termOffset()))
+                .withHolders(listEligibleNames());
     }
 
     private long countHolders(ClusterRecord record) {

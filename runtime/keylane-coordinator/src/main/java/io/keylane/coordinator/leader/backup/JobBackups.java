@@ -223,8 +223,7 @@ public final class JobBackups {
     /** Returns whether a node may yet report a backup that is ahead of {@code job}, in a wait that began at {@code startNanos}. */
     static boolean isAwaitingHolder(LeaderContext context, StorageRegistry storage, JobRecord job, long startNanos) {
         return !context.clock.hasElapsed(startNanos, HOLDER_TIMEOUT)
-                && storage.getHolders(job)
-                        .listNames().stream().anyMatch(name -> storage.findReport(name) == null);
+                && storage.getHolders(job).listNames().stream().anyMatch(name -> storage.findReport(name) == null);
     }
 
     public static boolean hasNewerBackup(StorageReport report, JobRecord job) {

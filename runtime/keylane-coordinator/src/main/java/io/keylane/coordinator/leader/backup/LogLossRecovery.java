@@ -156,14 +156,13 @@ public final class LogLossRecovery {
         } else if (!clusterBackups.isRecordCurrent()) {
             return null;
         } else if (highestRejectedTerm >= context.getDirectiveTerm()) {
-            LogIdentity identity = context.state
-                    .getIdentity()
-                    .withTermOffset(highestRejectedTerm + 1 - context.term);
+            LogIdentity identity = context.state.getIdentity().withTermOffset(highestRejectedTerm + 1 - context.term);
             return createAmendment(context.state.createClusterRecord().withIdentity(identity));
         }
         int highestJobId = findHighestReportedJobId();
-        Command command = highestJobId > context.state.getHighestJobId() ? planReservation(highestJobId) : planRestoration();
-        return command == null && !isPending() ? recordQuorum.planCommand() : command;
+        Command command =
+                highestJobId > context.state.getHighestJobId() ? planReservation(highestJobId) : planRestoration();
+        return command == null ? recordQuorum.planCommand() : command;
     }
 
     /** Without a backup of the cluster's record, any id up to {@code highestJobId} may be that of a job. */
@@ -228,7 +227,9 @@ public final class LogLossRecovery {
     /** Jobs may need {@code record} to resume. While a later revision could hide a lost change, it keeps the present one. */
     private Command createAmendment(ClusterRecord record) {
         return createMerge(
-                recordQuorum.isRecordComplete() ? record.withIdentity(context.state.advanceRevision(record.identity())) : record);
+                recordQuorum.isRecordComplete()
+                        ? record.withIdentity(context.state.advanceRevision(record.identity()))
+                        : record);
     }
 
     private static Command createMerge(ClusterRecord record) {

@@ -65,7 +65,9 @@ public final class RecordQuorum {
     /** Returns the next update of the holders or coordinators in the log, or null. */
     @Nullable
     Command planCommand() {
-        if (context.state.getIdentity().historyId() == 0 || !backups.isRecordCurrent() || !listAwaitedHolders().isEmpty()) {
+        if (context.state.getIdentity().historyId() == 0
+                || !backups.isRecordCurrent()
+                || !listAwaitedHolders().isEmpty()) {
             return null;
         } else if (!context.state.getRecordHolders().isEmpty() && countRecordedCoordinators() < incarnations.size()) {
             return new Command("", 0, new Change.RecordCoordinators(new TreeMap<>(incarnations)));
@@ -78,7 +80,8 @@ public final class RecordQuorum {
 
     /** A new leader first waits for the reports of all live nodes. Without two disks, the change would block the barrier. */
     private boolean canChangeHolders() {
-        return isRecordComplete() && context.clock.hasElapsed(0, context.timeouts.silence())
+        return isRecordComplete()
+                && context.clock.hasElapsed(0, context.timeouts.silence())
                 && backups.listEligibleReports().stream()
                                 .filter(report -> report.diskFailure().isEmpty())
                                 .count()

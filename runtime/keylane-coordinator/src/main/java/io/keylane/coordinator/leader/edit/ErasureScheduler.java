@@ -340,7 +340,9 @@ public final class ErasureScheduler {
     /** Does nothing while an earlier proposal is open. Each caller repeats its call. */
     private void proposeErasure(StoredErasure erasure) {
         long revision = context.state.getErasures().revision();
-        if (storage.recovery.recordQuorum.isRecordComplete() && (proposedRevision != revision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal()))) {
+        if (storage.recovery.recordQuorum.isRecordComplete()
+                && (proposedRevision != revision
+                        || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal()))) {
             proposedRevision = revision;
             proposalNanos = context.clock.getNanos();
             context.log.proposeCommand(new Command("", revision, new Change.RecordErasure(erasure)).toBytes());
