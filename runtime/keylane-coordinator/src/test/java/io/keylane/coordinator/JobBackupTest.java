@@ -153,7 +153,7 @@ final class JobBackupTest {
         workers.get(0).acceptsPlacements = false;
         Placement placement = large.getJob().placement();
         IntFunction<String> toName = node -> placement.nodes().get(node).name();
-        large.getLeader().decommissionNode(toName.apply(placement.getReplica(0, 0)), true);
+        large.runUntil(large.getLeader().decommissionNode(toName.apply(placement.getReplica(0, 0)), true)::isDone, 500);
         Supplier<Stream<ShardMove>> jointMoves =
                 () -> large.getJob().placement().moves().stream().filter(move -> move.shard() == 0 && move.isJoint());
         large.runUntil(() -> jointMoves.get().findAny().isPresent(), 5000);
@@ -168,7 +168,7 @@ final class JobBackupTest {
         large.runForMillis(5000);
         assertThat(large.getLeader().awaitBackups("job")).isNotDone();
 
-        large.getLeader().decommissionNode(targetName, true);
+        large.runUntil(large.getLeader().decommissionNode(targetName, true)::isDone, 500);
         large.runForMillis(5000);
 
         assertThat(large.getLeader().awaitBackups("job")).isDone();

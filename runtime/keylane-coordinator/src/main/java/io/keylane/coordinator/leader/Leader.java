@@ -94,7 +94,8 @@ public final class Leader implements MessageHandler {
         this.monitors = new JobMonitors(context, storage, registry, coordinators);
         this.controllers = new JobControllers(context, storage);
         this.lookupSubscribers = new LookupSubscribers(context, controllers);
-        storage.recovery.recordQuorum.recordCoordinator(environment.getEndpoint().name(), incarnation);
+        storage.recovery.recordQuorum.recordCoordinator(
+                environment.getEndpoint().name(), incarnation);
         storage.recovery.clusterBackups.requireBackup();
         listBackedUpJobs()
                 .forEach(job -> controllers.getController(job.name()).backups.requireBackup(job));
