@@ -62,7 +62,17 @@ From the code, the cheap records of other partitions can raise the limit before 
 **The takeover.** A proxy that delays each request by 100 ms showed what one consists of: 16 requests in turn, with no back-off or timeout between them, or 1.8 s.
 Two set up the connection, two fence the former writer, four read the progress record, four look up the output partitions and confirm the topic, and four store the start marker.
 So `killed_worker` needs responses within about 50 ms. Each lookup is enclosed by two checks of the leader epoch, which keep a deposed broker's answer out, and each step needs the result of the previous one.
-Sending some together might save a third, which is an estimate. That was not built: it would not reach the limit in the runs that missed it by seconds, and it changes the code that prevents duplicates.
+
+**Failed attempt.** A prototype looked up the output partitions in the same requests as the progress partition. With 100 ms per request and an open connection, in three alternating runs each:
+
+| Takeover | Requests in turn | Duration |
+|---|---|---|
+| Unchanged | 14 | 1,430 and 1,434 ms; 1,637 ms with a new connection |
+| One lookup | 11 | 1,126 to 1,128 ms |
+| Also without the confirmation of the topic's id, which is not safe | 10 | 1,025 to 1,031 ms |
+
+With one lookup, `RepeatedTakeoverTest` and `SequenceSinkTest` passed; `RecreatedOutputTest` was not run to its end. It was not kept. It misses the limit even before the 0.1 s until the new attempt starts,
+and the audit of a transaction could then see an output partition from before the progress partition's marker, which changes the code that prevents duplicates.
 
 **The brokers lack CPU time first.** The guess about autogrouping is now measured. With three runs in one session, the threads of one run's brokers ran for 0.3 to 0.5 s per second, and waited for a core for 19 to 27 s in total.
 Its workers, with a session each, ran as long and waited 0.6 to 4.4 s. The brokers were not given sessions of their own, because that would make the cases easier.

@@ -43,6 +43,19 @@ Calls of 900 ms still give 9.9 s, without a rollback. The first epochs admit abo
 
 **What remains.** Each task that reads a partition may add one record to an epoch, so a checkpoint takes one call per such task. Less needs the tasks of all workers to take turns, as behind [the admission token](record-2-token-throttles-job.md), which holds back their watermarks.
 
+**Failed attempt at that.** At the credit of one record, the tasks that read a partition took turns by the epoch's number. A variant did so only for a minute after a task had lacked credit for 2 s.
+The longest gap and the time for 110 calls, with four workers and eight partitions, in simulated time:
+
+| Calls | Partitions with input | Before | Turns | Turns after a measured wait |
+|---|---|---|---|---|
+| 900 ms | 8 | 9.0 s, 104 s | 1.8 s, 98 s | 7.2 s, 99 s |
+| 900 ms | 1 | 1.8 s, 100 s | 6.3 s, 105 s | 16.2 s, 100 s |
+| 100 ms | 1 | 0.1 s, 11 s | 0.4 s, 27 s | 0.1 s, 11 s |
+| 5 ms | 1 | 0.1 s, 1.4 s | 0.1 s, 4.8 s | 0.1 s, 1.4 s |
+
+Turns remove the gap of the expected failure, but an idle task wastes its turn, so uneven input took up to 3.4 times as long. With the measurement, the gap stays at one call per task, presumably in the epochs before it.
+Both also move the missed limit to the job with one busy partition; that was not traced. Neither was kept. A fix needs to know which tasks have input.
+
 **Test.** `BackpressureScenarioTest.declinesNoCheckpointBehindSlowChainedOperator` and `completesEachCheckpointInTimeBehindSlowChainedKey`, the former expected failure, which now includes the first checkpoint.
 `failsToCompleteCheckpointsInTimeIfManyTasksFeedSlowChainedKey` shows the rest.
 

@@ -46,7 +46,21 @@ report that they serve the shard and have flushed beyond it. The outdated replic
 ## The second copy
 
 A step of a purge was considered for a shard whose merge does not fit: it rewrites only the oldest run, without the keys of the newer ones. If those have overwritten a share `o` of it,
-the disk holds `1 + o` and the output takes `1 - o`. So it needs twice the live bytes for any `o`, and the test has 1.75 times. It was not built.
+the disk holds `1 + o` and the output takes `1 - o`. So it needs twice the live bytes for any `o`, and the test has 1.75 times.
 Less needs a merge that frees its inputs by key range, and so runs that cover part of a shard. Boundaries, copies and savepoints all assume whole runs.
+
+**Failed attempt.** Where the full merge did not fit, a prototype rewrote the shard in such steps, oldest first. Each took the runs that fit in half of the free space, and waited for the commit that freed the previous ones.
+The expected failure passed, and so did the 16 other cases of `MergeSpaceTest`. But that test loads its shard in five equal runs. With 10 MB in one shard and 40 flushes of overwrites, in one run each:
+
+| The shard was loaded | Disk, in live bytes | Result |
+|---|---|---|
+| In 5 flushes | 1.75 and 1.5 | Finished with the right values |
+| In 20 flushes | 1.5 | Finished |
+| In 20 flushes | 1.75 | Full after 7 flushes |
+| In 20 flushes, before the disk was limited | 1.75 | Full after 7 flushes |
+| In 1 flush | 1.75 | Full after 3 or 7 flushes |
+
+A step still needs a copy of the largest run, and a shard's oldest run usually has most of it. The steps also remove the boundaries that let a repair copy only new runs.
+The prototype would have hidden the expected failure and left the bug, so it was undone.
 
 [history2-1](history2-1-full-disk-keeps-free-extents.md) was a separate stall on disks that do have this space.

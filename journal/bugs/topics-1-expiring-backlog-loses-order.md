@@ -16,7 +16,14 @@ or stops the job, but cannot change the order. So an unknown retention counts as
 
 **Remaining.** The job stops with the expired offset if the spool is full, or if another process continues below the log start. So it does if an attempt ends after the merge has passed all copies and before the next checkpoint.
 Timestamps may be wrong, so no record can be emitted before the scan, and those that Kafka removes meanwhile must be stored somewhere. Only a spool in replicated storage would outlast the worker, and a source has no access to that.
-For a full spool no fix exists: the unscanned input may hold an earlier record of any key, so a removed record can be neither emitted nor kept, and any storage is finite. A replicated spool for the other case was not tried.
+For a full spool no fix exists: the unscanned input may hold an earlier record of any key, so a removed record can be neither emitted nor kept, and any storage is finite.
+
+**Failed attempt for another worker.** A prototype also wrote each spooled response to a topic in the input's cluster, and a merge without a retained spool loaded that topic at its start.
+A second reader with another directory then read all 991 expired records in order. A write of 1 MB took 7 to 76 ms on one broker. It was not kept:
+
+- With the documented permissions, Kafka refused both the topic's creation and its reading, so those jobs would still stop.
+- The copies were still in the topic after the merge, because a reader does not learn when a checkpoint has passed them. Records would outlive their retention and the input's ACLs, out of the reach of an erasure.
+- Nothing bounds the topic, and it takes space on the brokers exactly when their retention frees some.
 
 **Tests.** `AddedPartitionTest.keepsOrderOfRecordsThatExpireDuringScan` reverses keys if old records skip the scan, and fails if the spool is not read. It replaces the four tests of the skip in `RecordMergerTest`.
 Also `RecordSpoolTest`, and `PermissionsTest.ignoresUnusedBrokerThatRefusesAuthentication` for the case without DescribeConfigs.
