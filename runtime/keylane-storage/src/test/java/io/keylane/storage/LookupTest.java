@@ -13,6 +13,7 @@ import io.keylane.protocol.message.LookupMessage.LookupRequest;
 import io.keylane.protocol.message.LookupMessage.LookupResponse;
 import io.keylane.protocol.message.LookupMessage.OmittedValue;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
@@ -76,6 +77,17 @@ final class LookupTest {
                 new CheckpointId(1, 2),
                 job.completed,
                 List.of(StorageProbe.createSegment(0, Map.of(storageKey, "new"), "")));
+        cluster.runFor(200);
+
+        assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-1 old old");
+        assertThat(results.get(0).isFinal()).isEqualTo(isFinal);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"k,false", "other,true"})
+    void marksResultAsFinalUnlessStagedSegmentClearsItsCollection(String clearedKey, boolean isFinal) {
+        byte[] entries = StorageProbe.encodePrefixDelete("\2" + (char) clearedKey.length() + clearedKey);
+        probe.sendSegments("a", new CheckpointId(1, 2), job.completed, List.of(new Segment(0, entries, new byte[0])));
         cluster.runFor(200);
 
         assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-1 old old");

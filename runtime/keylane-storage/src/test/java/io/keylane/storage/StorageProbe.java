@@ -9,6 +9,7 @@ import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.PrefixDeletes;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
@@ -239,6 +240,14 @@ final class StorageProbe {
         process.getTransport().sendMessage(nodeName, request);
         cluster.simulation.tryRunUntil(() -> responses.containsKey(nextId), RESPONSE_TIMEOUT);
         return responses.remove(nextId);
+    }
+
+    static byte[] encodePrefixDelete(String prefix) {
+        byte[] key = PrefixDeletes.createKey(prefix.getBytes(UTF_8));
+        ByteWriter entry = new ByteWriter();
+        Entries.writeKey(entry, key, 0, key.length);
+        Entries.writeAbsentCell(entry);
+        return entry.toByteArray();
     }
 
     private Client getClient() {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.function.Consumer;
 
 /**
  * The committed entries of all shards of one storage node. It has no write-ahead log: after a crash, each shard is at
@@ -84,10 +84,10 @@ public interface StateStore extends AutoCloseable {
     void applySegment(long shard, ShardPosition position, byte[] entries);
 
     /**
-     * Like {@link #applySegment}, for the concatenation of the parts, which need not fit in memory together. If
-     * {@code partReader} throws, the shard keeps its entries and position.
+     * Like {@link #applySegment}, for the concatenation of the parts that {@code parts} passes on, which need not fit in
+     * memory together. It may read the shard, which keeps its entries and position until it has returned, and if it throws.
      */
-    void applySegmentParts(long shard, ShardPosition position, int partCount, IntFunction<byte[]> partReader);
+    void applySegmentParts(long shard, ShardPosition position, Consumer<Consumer<byte[]>> parts);
 
     /** A hint that segments for {@code shards} follow, so that the store can load their structures together. */
     default void prefetchShards(long[] shards) {}

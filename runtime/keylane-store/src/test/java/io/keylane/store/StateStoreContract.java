@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,12 +102,14 @@ public abstract class StateStoreContract {
                 new Segment().put("a", "3").put("d", "3").put("e", "3").encode(),
                 new Segment().delete("b").delete("d").put("e", "4").encode());
 
-        assertThatThrownBy(() -> store.applySegmentParts(SHARD, createPosition(3), 3, parts::get))
+        assertThatThrownBy(() -> store.applySegmentParts(SHARD, createPosition(3), consumer -> IntStream.range(0, 3)
+                        .mapToObj(parts::get)
+                        .forEach(consumer)))
                 .isInstanceOf(IndexOutOfBoundsException.class);
         assertThat(store.getPosition(SHARD)).isEqualTo(createPosition(2));
         assertThat(scanShard(store, SHARD)).isEqualTo(Map.of("a", "1", "b", "1", "c", "2"));
 
-        store.applySegmentParts(SHARD, createPosition(3), 2, parts::get);
+        store.applySegmentParts(SHARD, createPosition(3), parts::forEach);
         applySegment(4, new Segment().put("f", "4"), true);
         reopenStore();
         assertThat(scanShard(store, SHARD)).isEqualTo(Map.of("a", "3", "c", "2", "e", "4", "f", "4"));

@@ -7,6 +7,7 @@ import io.keylane.protocol.format.EntryCursor;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -282,7 +283,7 @@ public final class StateCache {
 
     /**
      * Writes {@code deletes}, but adds no key to the cache. Each present entry under {@code prefix} must be among them, or be
-     * written directly afterwards. The chunks are reused. Returns the number of cache entries that {@code dirty} has gained.
+     * written directly afterwards; if they include its prefix delete, each cached one. The chunks are reused. Returns the number of cache entries that {@code dirty} has gained.
      */
     public int deletePrefix(DirtyEntries dirty, int shard, byte[] prefix, List<ByteWriter> deletes) {
         int addedCount = 0;
@@ -308,6 +309,24 @@ public final class StateCache {
         }
         deletedPrefixes.addLast(new DeletedPrefix(prefix, newestEpoch));
         return addedCount;
+    }
+
+    /** Passes on the keys under {@code prefix} whose cached cell is not absent. It reads the whole cache, which must not change meanwhile. */
+    public void forEachPresentKey(byte[] prefix, Consumer<byte[]> consumer) {
+        flushWrites();
+        for (CachePage page : pages.listPages()) {
+            for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
+                if (!page.hasFlag(offset, CachePage.UNINDEXED)) {
+                    int keyOffset = Entries.getKeyOffset(page.bytes, offset + CachePage.HEADER_BYTES);
+                    int cellOffset = keyOffset + Entries.getKeyLength(page.bytes, offset + CachePage.HEADER_BYTES);
+                    int prefixEnd = Math.min(cellOffset, keyOffset + prefix.length);
+                    if (Arrays.equals(page.bytes, keyOffset, prefixEnd, prefix, 0, prefix.length)
+                            && page.bytes[cellOffset] != Entries.ABSENT_CELL) {
+                        consumer.accept(Arrays.copyOfRange(page.bytes, keyOffset, cellOffset));
+                    }
+                }
+            }
+        }
     }
 
     /** Returns whether the entry is absent unless it is cached, whatever storage returns for it. */

@@ -47,8 +47,12 @@ final class EffectApplier {
     long applyEffects(KeyQueue queue, Invocation invocation, WriteSet writeSet) {
         long overheadBytes = applyWriteSet(queue, invocation, writeSet);
         invocation.epoch.addOverheadBytes(overheadBytes);
-        long stateBytes = writeSet.getStateBytes();
-        long clearedBytes = writeSet.getStoredDeleteBytes();
+        // A prefix delete has gained the deletes of its cached entries.
+        long clearedBytes = 0;
+        for (int index = 0; index < writeSet.storedDeletes.size(); index++) {
+            clearedBytes += writeSet.storedDeletes.get(index).byteCount;
+        }
+        long stateBytes = writeSet.getStateBytes() - writeSet.getStoredDeleteBytes() + clearedBytes;
         long effectBytes = stateBytes + overheadBytes + writeSet.output.getSize();
         if (effectBytes >= EffectBudget.LARGE_EFFECT_BYTES) {
             listener.handleLargeValue(invocation, effectBytes, loader.getFetchedBytes());
@@ -105,7 +109,9 @@ final class EffectApplier {
 
     /** In the caches, a delete would take about ten times its size. So a large collection is deleted there by its prefix. */
     private int applyDeletes(Invocation invocation, StoredDeletes deletes) {
-        if (deletes.byteCount <= cache.getMaxCachedDeleteBytes()) {
+        if (deletes.isPrefixDelete) {
+            cache.forEachPresentKey(deletes.prefix, deletes::addDelete);
+        } else if (deletes.byteCount <= cache.getMaxCachedDeleteBytes()) {
             return deletes.chunks.stream()
                     .mapToInt(chunk -> applyEntries(invocation, chunk, false))
                     .sum();

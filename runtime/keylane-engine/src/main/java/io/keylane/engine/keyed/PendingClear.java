@@ -9,8 +9,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the stored entries of a collection or of a range, after the last callback. Segments hold only deletes of single entries, so
- * it must find their keys.
+ * Deletes the stored entries of a collection or of a range, after the last callback. It scans their keys, because a prefix
+ * delete would delay the other shards of each replica. Only a collection whose deletes exceed the memory of one record gets one.
  */
 final class PendingClear {
     private final ScanBudget.Reservation reservation;
@@ -50,8 +50,8 @@ final class PendingClear {
     }
 
     /**
-     * Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. It ends early if the deletes
-     * exceed a limit, which stays exceeded, so that the checks after the last callback throw.
+     * Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. It ends early with a prefix
+     * delete, or if the deletes exceed a limit, which stays exceeded, so that the checks after the last callback throw.
      */
     boolean writeDeletes(long watermark, Runnable onComplete) {
         return (deletes == null && writeSet.isCleared(prefix))
@@ -65,8 +65,9 @@ final class PendingClear {
         } else if (!writeSet.tryAddRangeDelete(storageKey, services.budget)) {
             return 0;
         }
-        boolean mayGrow = writeSet.getStoredDeleteBytes() <= services.budget.getMaxWriteBytes()
-                && writeSet.tryReserveMemory(services.largeRecords, invocation);
-        return mayGrow ? Integer.MAX_VALUE : 0;
+        writeSet.limitStoredDeletes(services.budget.getMaxWriteBytes());
+        boolean needsKeys = writeSet.tryReserveMemory(services.largeRecords, invocation)
+                && (deletes == null || !deletes.isPrefixDelete);
+        return needsKeys ? Integer.MAX_VALUE : 0;
     }
 }

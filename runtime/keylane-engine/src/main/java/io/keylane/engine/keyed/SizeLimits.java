@@ -3,7 +3,6 @@ package io.keylane.engine.keyed;
 import io.keylane.api.Limits;
 import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.UnattributedException;
-import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.message.StorageMessage.Segment;
 
 /** Enforces {@link Limits}. */
@@ -27,11 +26,7 @@ public final class SizeLimits {
      */
     static void checkWriteSize(int byteCount, int clearedBytes, long maxBytes) {
         checkSize("state that one record writes", byteCount - clearedBytes, Segment.MAX_ENTRIES_BYTES);
-        if (byteCount > EffectBudget.MAX_WRITE_BYTES) {
-            throw new UnattributedException(new IllegalStateException(
-                    "One record writes at least %d bytes of state with the deletes of clear, above the limit of %d"
-                            .formatted(byteCount, EffectBudget.MAX_WRITE_BYTES)));
-        } else if (byteCount > maxBytes) {
+        if (byteCount > maxBytes) {
             throw new UnattributedException(new IllegalStateException(
                     "One record writes at least %d bytes of state, above the limit of %d, a quarter of the worker's heap. Raise -Xmx"
                             .formatted(byteCount, maxBytes)));

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.PrefixDeletes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,8 +17,18 @@ final class StoredDeletes {
 
     long byteCount;
 
+    /** Whether storage finds the keys itself. See {@link PrefixDeletes}. */
+    boolean isPrefixDelete;
+
     StoredDeletes(byte[] prefix) {
         this.prefix = prefix;
+    }
+
+    void replaceWithPrefixDelete() {
+        chunks.clear();
+        byteCount = 0;
+        isPrefixDelete = true;
+        addDelete(PrefixDeletes.createKey(prefix));
     }
 
     /** Returns the size of the added entry. */

@@ -230,6 +230,20 @@ final class WriteSet {
         return entryBytes;
     }
 
+    /** If the writes exceed {@code maxBytes}, each cleared collection that has deletes gets one prefix delete instead. */
+    void limitStoredDeletes(long maxBytes) {
+        if (getStateBytes() <= maxBytes) {
+            return;
+        }
+        for (StoredDeletes deletes : storedDeletes) {
+            long formerBytes = deletes.byteCount;
+            if (formerBytes > 0 && !deletes.isPrefixDelete) {
+                deletes.replaceWithPrefixDelete();
+                storedDeleteBytes += (int) (deletes.byteCount - formerBytes);
+            }
+        }
+    }
+
     /** Returns the overhead of the {@code addedCount} cache entries that this has become. The cache's budget bounds a few untracked ones. */
     long computeOverheadBytes(int addedCount) {
         boolean isTracked = hasTrackedEntry || storedDeleteBytes > 0;

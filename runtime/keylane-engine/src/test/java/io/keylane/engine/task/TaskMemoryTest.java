@@ -1,7 +1,6 @@
 package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.function.Callback;
@@ -18,7 +17,6 @@ import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import io.keylane.protocol.Failure;
-import io.keylane.testsupport.KnownIssue;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
@@ -137,29 +135,38 @@ class TaskMemoryTest {
         scenario.cluster.startAttempt(1);
         scenario.sendEvent("key", 0, "clear");
 
-        Failure failure = scenario.runUntilFailure();
+        scenario.commitInput();
 
-        assertThat(failure.offset()).isEqualTo(1);
-        assertThat(failure.message()).contains("a quarter of the worker's heap");
         assertThat(countRequests(scenario) * pageEntryCount).isLessThan(60_000);
-        assertThat(scenario.readStoredEntries()).hasSize(100_000);
+        assertThat(scenario.readStoredEntries()).isEmpty();
     }
 
-    @KnownIssue("audit-3: a segment has no range delete, so a clear holds one delete per element.")
-    @Test
-    void failsToClearCollectionWhoseKeysExceedQuarterOfHeap() {
+    @ParameterizedTest(name = "isCached={0}")
+    @ValueSource(booleans = {false, true})
+    void clearsCollectionWhoseKeysExceedQuarterOfHeap(boolean isCached) {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
         String key = "x".repeat(200);
+        scenario.sendEvent(key + "y", 0, "put 1 1");
         for (int index = 0; index < 10; index++) {
             scenario.sendEvent(key, 0, "put 200 1 " + 200 * index);
             scenario.commitInput();
         }
+        if (!isCached) {
+            scenario.cluster.startAttempt(1);
+        }
 
-        scenario.sendEvent(key, 0, "clear");
+        List.of("put 1 5 5000", "get 1999", "clear", "get 1999", "get 1998", "get 5000", "read", "put 1 7 1997", "read")
+                .forEach(command -> scenario.sendEvent(key, 0, command));
+        scenario.commitInput();
+        List.of("get 1999", "get 1997").forEach(command -> scenario.sendEvent(key, 0, command));
+        scenario.sendEvent(key + "y", 0, "get 0");
+        scenario.commitInput();
 
-        assertThat(scenario.runUntilFailure().offset()).isEqualTo(10);
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(scenario.readStoredEntries()).isEmpty());
+        assertThat(scenario.outputs)
+                .startsWith("length 1", "absent", "absent", "absent", "size 0", "size 1")
+                .hasSize(9);
+        assertThat(scenario.outputs.subList(6, 9)).containsExactlyInAnyOrder("absent", "length 7", "length 1");
+        assertThat(scenario.readStoredEntries()).hasSize(2);
     }
 
     @Test

@@ -4,6 +4,8 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.PrefixDeletes;
+import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +39,13 @@ final class VersionedStorage {
     void applySegment(long epoch, long watermark, Segment segment) {
         Shard shard = shards.get(segment.shard());
         shard.watermarks.put(epoch, Math.max(watermark, getWatermark(segment.shard())));
-        byte[] entries = segment.entries();
+        for (byte[] prefix : PrefixDeletes.listPrefixes(segment.entries())) {
+            shard.cells
+                    .subMap(prefix, StorageKeys.getPrefixEnd(prefix))
+                    .values()
+                    .forEach(versions -> versions.put(epoch, ABSENT_CELL));
+        }
+        byte[] entries = PrefixDeletes.selectOtherEntries(segment.entries());
         EntryCursor cursor = new EntryCursor();
         for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
             cursor.readEntry(reader);

@@ -12,6 +12,7 @@ import java.util.Arrays;
  * state: 1 + state id, key length, key, map key (empty for a value state)
  * processing-time timer: 2^31 - 1, 0x00, time, state id, key length, key, tag
  * fragment watermarks: 2^31 - 1, 0x01, 0x00
+ * prefix delete, only in a segment: 2^31 - 1, 0x01, 0x01, 1 + state id, key length, key
  * </pre>
  *
  * Ids and lengths are variable-width numbers. A timer's value is empty. Event-time timers sort first, by time.
@@ -147,7 +148,7 @@ public final class StorageKeys {
         writer.writeLong(timeMillis ^ Long.MIN_VALUE);
     }
 
-    private static byte[] createReservedPrefix(byte[] key) {
+    static byte[] createReservedPrefix(byte[] key) {
         ByteWriter writer = new ByteWriter();
         writeStatePrefix(writer, RESERVED_PREFIX - 1, key);
         return writer.toByteArray();

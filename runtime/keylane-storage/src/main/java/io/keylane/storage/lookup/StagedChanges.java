@@ -3,6 +3,7 @@ package io.keylane.storage.lookup;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.PrefixDeletes;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.LookupMessage.KeyQuery;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Decides whether a segment that a replica has received could change the result of a lookup. It runs on the main loop. */
 final class StagedChanges {
@@ -23,7 +25,9 @@ final class StagedChanges {
         } else if (!shard.getCommitted().equals(result.checkpoint()) || result.hasExpiringCell()) {
             return true;
         }
-        List<byte[]> prefixes = listStatePrefixes(query);
+        List<byte[]> prefixes = listStatePrefixes(query).stream()
+                .flatMap(prefix -> Stream.of(prefix, PrefixDeletes.createKey(prefix)))
+                .toList();
         return shard.mayHaveStagedEntries(entries ->
                 hasEntry(entries, entry -> prefixes.stream().anyMatch(prefix -> hasKeyPrefix(entries, entry, prefix))));
     }

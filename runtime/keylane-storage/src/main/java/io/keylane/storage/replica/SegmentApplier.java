@@ -1,6 +1,7 @@
 package io.keylane.storage.replica;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.PrefixDeletes;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.storage.log.LogEntry;
 import io.keylane.storage.log.LogReader;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -239,12 +241,9 @@ public final class SegmentApplier {
         VarHandle.storeStoreFence();
         try {
             if (entries == null) {
-                context.getStore()
-                        .applySegmentParts(
-                                storeShard,
-                                segment.position(),
-                                segment.earlierParts().size() + 1,
-                                partIndex -> readPart(segment, partIndex));
+                applyParts(segment, segment.earlierParts().size() + 1, partIndex -> readPart(segment, partIndex));
+            } else if (!PrefixDeletes.listPrefixes(entries).isEmpty()) {
+                applyParts(segment, 1, List.of(entries)::get);
             } else {
                 context.getStore().applySegment(storeShard, segment.position(), entries);
             }
@@ -255,6 +254,16 @@ public final class SegmentApplier {
             context.recordCorruption(exception);
             return false;
         }
+    }
+
+    private void applyParts(StagedSegment segment, int partCount, IntFunction<byte[]> partReader) {
+        long storeShard = segment.shard().getStoreShard();
+        context.getStore().applySegmentParts(storeShard, segment.position(), partConsumer -> {
+            var expander = new PrefixDeleteExpander(context.getStore(), storeShard, partConsumer);
+            for (int partIndex = 0; partIndex < partCount; partIndex++) {
+                expander.addPart(partReader.apply(partIndex));
+            }
+        });
     }
 
     private byte[] readPart(StagedSegment segment, int partIndex) {

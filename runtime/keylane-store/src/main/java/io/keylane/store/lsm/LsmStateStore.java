@@ -52,7 +52,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -302,9 +302,8 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
-    public void applySegmentParts(long shardId, ShardPosition position, int partCount, IntFunction<byte[]> partReader) {
-        new LargeSegmentWriter(context, writeBuffer, flusher, compactor)
-                .applyParts(shardId, position, partCount, partReader);
+    public void applySegmentParts(long shardId, ShardPosition position, Consumer<Consumer<byte[]>> parts) {
+        new LargeSegmentWriter(context, writeBuffer, flusher, compactor).applyParts(shardId, position, parts);
     }
 
     @Override

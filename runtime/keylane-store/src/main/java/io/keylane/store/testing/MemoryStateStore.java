@@ -26,8 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
 /**
  * A deterministic store without threads or files. Only
@@ -212,9 +211,9 @@ public final class MemoryStateStore implements StateStore {
     }
 
     @Override
-    public void applySegmentParts(long shard, ShardPosition position, int partCount, IntFunction<byte[]> partReader) {
+    public void applySegmentParts(long shard, ShardPosition position, Consumer<Consumer<byte[]>> parts) {
         ByteWriter entries = new ByteWriter();
-        IntStream.range(0, partCount).mapToObj(partReader).forEach(entries::writeBytes);
+        parts.accept(entries::writeBytes);
         applySegment(shard, position, entries.toByteArray());
     }
 

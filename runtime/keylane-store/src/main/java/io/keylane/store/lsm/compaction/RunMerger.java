@@ -100,9 +100,24 @@ public final class RunMerger {
 
     /** Writes one part of a segment as it is, for {@link #createPartMerge}. */
     public static RunMerger createPartFlush(StoreContext context, Shard shard, Memtable part, Scratch scratch) {
-        List<SortedCursor> sources = List.of(part.openCursor(Keys.EMPTY, Keys.EMPTY));
+        return createPartWriter(context, shard, List.of(part.openCursor(Keys.EMPTY, Keys.EMPTY)), 0, scratch);
+    }
+
+    /** Like {@link #createPartFlush}, for the concatenation of the first parts, whose runs are newest first. */
+    public static RunMerger createPartCombination(StoreContext context, Shard shard, List<Run> parts, Scratch scratch) {
+        List<SortedCursor> sources = parts.stream().map(Run::openCursor).toList();
+        return createPartWriter(context, shard, sources, sumDataBytes(parts), scratch);
+    }
+
+    private static long sumDataBytes(List<Run> runs) {
+        return CompactionPolicy.sumDataBytes(
+                runs.stream().map(Run::getStatistics).toList());
+    }
+
+    private static RunMerger createPartWriter(
+            StoreContext context, Shard shard, List<SortedCursor> sources, long inputBytes, Scratch scratch) {
         long watermark = RunStatistics.UNKNOWN_WATERMARK;
-        RunMerger flush = new RunMerger(context, shard, sources, 0, new Run[0], watermark, watermark, scratch);
+        RunMerger flush = new RunMerger(context, shard, sources, inputBytes, new Run[0], watermark, watermark, scratch);
         flush.keepsTombstones = true;
         return flush;
     }
@@ -115,8 +130,7 @@ public final class RunMerger {
                 .toList();
         long previousWatermark = shard.position.watermark();
         long startWatermark = previousWatermark == RunStatistics.UNKNOWN_WATERMARK ? watermark : previousWatermark;
-        long inputBytes = CompactionPolicy.sumDataBytes(
-                parts.stream().map(Run::getStatistics).toList());
+        long inputBytes = sumDataBytes(parts);
         return new RunMerger(
                 context, shard, sources, inputBytes, shard.view.runs(), startWatermark, watermark, scratch);
     }

@@ -14,7 +14,7 @@ import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the thread that applies segments, without the {@link StoreLock}.
  */
 public final class LargeSegmentWriter {
+    /** Bounds the read buffers of a merge, because the deletes of a collection can take any number of parts. */
+    private static final int MAX_PART_RUN_COUNT = 128;
+
     private final StoreContext context;
     private final StoreLock lock;
     private final WriteBuffer writeBuffer;
@@ -42,7 +45,7 @@ public final class LargeSegmentWriter {
         this.flushedBytes = context.meters().counter("keylane.store.flushed.bytes");
     }
 
-    public void applyParts(long shardId, ShardPosition position, int partCount, IntFunction<byte[]> partReader) {
+    public void applyParts(long shardId, ShardPosition position, Consumer<Consumer<byte[]>> partSource) {
         Shard shard;
         try (var unused = lock.acquire()) {
             lock.checkRunning();
@@ -52,11 +55,7 @@ public final class LargeSegmentWriter {
         }
         List<Run> parts = new ArrayList<>();
         try {
-            for (int partIndex = 0; partIndex < partCount; partIndex++) {
-                Run part = writeRun(RunMerger.createPartFlush(
-                        context, shard, createMemtable(partReader.apply(partIndex)), scratch));
-                parts.addAll(0, Stream.ofNullable(part).toList());
-            }
+            partSource.accept(entries -> addPart(shard, entries, parts));
             RunMerger merger = RunMerger.createPartMerge(context, shard, parts, position.watermark(), scratch);
             Run run = writeRun(merger);
             try (var unused = lock.acquire()) {
@@ -69,6 +68,19 @@ public final class LargeSegmentWriter {
         } finally {
             context.runs().releaseRuns(parts);
         }
+    }
+
+    /** {@code parts} has the newest run first. */
+    private void addPart(Shard shard, byte[] entries, List<Run> parts) {
+        if (parts.size() == MAX_PART_RUN_COUNT) {
+            Run combined = writeRun(RunMerger.createPartCombination(context, shard, parts, scratch));
+            List<Run> inputs = List.copyOf(parts);
+            parts.clear();
+            parts.addAll(Stream.ofNullable(combined).toList());
+            context.runs().releaseRuns(inputs);
+        }
+        Run part = writeRun(RunMerger.createPartFlush(context, shard, createMemtable(entries), scratch));
+        parts.addAll(0, Stream.ofNullable(part).toList());
     }
 
     /** A seal notice can add an empty memtable whenever the lock is released. */
