@@ -19,7 +19,7 @@
 | A majority of all nodes, or three fixed holders | Their loss would block each restore on new nodes, even with intact logs. Three holders can lose two while each shard has a quorum. |
 | An entry that marks the log as incomplete | The first leader can fail before it commits. An entry that marks it as complete has no such window. |
 
-**Tests.** `tests/repro/coordinator/late_nodes_lose_registration.py --case=survivor` loses the registration on release 0.4.0, and passes now. `LateBackupScenarioTest` has the simulated cases.
+**Tests.** `tests/repro/coordinator/late_nodes_lose_registration.py --case=survivor` loses the registration on release 0.4.0, and passes now. Seven cases of `LateBackupScenarioTest` failed an assertion without the fix. The two with an empty log threw an exception instead, which was not examined.
 
 **Cost.** After a majority of the coordinators has restarted, two dead storage nodes block savepoints, erasures, imports, new jobs and deletions until an operator starts or decommissions one. A node that had been replaced before the restart does not count.
 Each start of a coordinator and each new storage node adds a log entry, and the latter delays the leader's messages by one sync. After an election, these changes wait for a follower's report, sent each 100 ms. The log, its snapshot and `FollowerReport` have new fields.

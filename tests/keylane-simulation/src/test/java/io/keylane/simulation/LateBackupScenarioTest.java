@@ -187,6 +187,7 @@ final class LateBackupScenarioTest {
 
         assertThatThrownBy(() -> cluster.getLeader().describeErasureScope("custom"))
                 .hasMessageContainingAll(lateNames.get(0), lateNames.get(1), "Start or decommission");
+        assertThatThrownBy(this::listSavepointPaths).hasMessageContaining("Start or decommission");
         assertThatThrownBy(() -> cluster.getLeader().deleteJob("custom", false))
                 .hasMessageContaining("Start or decommission");
     }

@@ -376,6 +376,7 @@ public final class Leader implements MessageHandler {
 
     public List<SavepointLocation> listSavepoints(String jobName) {
         controllers.requireRestoredLog();
+        storage.recovery.recordQuorum.requireHolders();
         return context.state.getSavepoints().listErasedLocations(jobName, context.state::findJob);
     }
 
