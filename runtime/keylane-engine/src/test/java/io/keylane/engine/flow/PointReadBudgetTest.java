@@ -2,6 +2,7 @@ package io.keylane.engine.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.protocol.runtime.DeadlockDetector;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
@@ -21,7 +22,7 @@ class PointReadBudgetTest {
         budget.awaitCapacity(false);
         budget.releaseReads("large");
 
-        thread.join();
+        assertThreadEnds(thread);
     }
 
     @Test
@@ -31,7 +32,7 @@ class PointReadBudgetTest {
 
         budget.releaseReads("large");
 
-        thread.join();
+        assertThreadEnds(thread);
     }
 
     @Test
@@ -41,7 +42,7 @@ class PointReadBudgetTest {
 
         holdReads("large", 90, true);
 
-        thread.join();
+        assertThreadEnds(thread);
         assertThat(budget.tryAwaitRelease(() -> {})).isTrue();
     }
 
@@ -61,7 +62,7 @@ class PointReadBudgetTest {
 
         lock.lockInterruptibly();
 
-        thread.join();
+        assertThreadEnds(thread);
         assertThat(budget.tryAwaitRelease(() -> {})).isTrue();
     }
 
@@ -95,8 +96,15 @@ class PointReadBudgetTest {
                 && !Set.of(Thread.State.WAITING, Thread.State.TIMED_WAITING).contains(thread.getState())) {
             Thread.sleep(1);
         }
+        thread.join(10 * DeadlockDetector.POLL_INTERVAL_MILLIS);
         assertThat(thread.isAlive()).isTrue();
         return thread;
+    }
+
+    /** Without a timeout, the {@link DeadlockDetector} would unblock {@code thread}, since the test's thread is the largest holder. */
+    private static void assertThreadEnds(Thread thread) throws InterruptedException {
+        thread.join(30_000);
+        assertThat(thread.isAlive()).isFalse();
     }
 
     private void holdReads(String holder, long readCount, boolean awaitsScan) {

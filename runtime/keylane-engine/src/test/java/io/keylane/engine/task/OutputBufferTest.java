@@ -100,7 +100,9 @@ class OutputBufferTest {
     }
 
     private void assertOtherTaskFinishes() throws InterruptedException {
-        otherTask.join();
+        // Without a timeout, the DeadlockDetector would unblock the task even if this thread had kept the permit.
+        otherTask.join(30_000);
+        assertThat(otherTask.isAlive()).isFalse();
         assertThat(otherEmissionCount).hasValue(RECORD_COUNT);
     }
 
