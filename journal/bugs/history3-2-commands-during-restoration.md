@@ -15,4 +15,4 @@ and `status` waits for a worker. `cluster stop` finds no running job, and `savep
 
 **Cost.** A new cluster with fewer than two storage nodes names a wrong job only 10 s after its election.
 
-**Limit.** `status` without a job's name describes a new cluster until the first storage node has reported, since nothing distinguishes the two until then.
+**Limit.** `status` without a job's name describes a new cluster until the first storage node has reported, since nothing distinguishes the two until then ([logs-3](logs-3-status-before-first-report.md)).

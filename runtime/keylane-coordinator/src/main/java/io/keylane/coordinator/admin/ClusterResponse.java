@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param isBalanced whether all replicas are current, and no shard moves or is about to
  * @param waitReason what keeps moves from finishing; empty if nothing does
  * @param mayHaveUnknownShards whether the shard counts may be too low, because the log may have lost entries
+ * @param isRestoringLog whether the leader may still restore such entries without an operator's action
  */
 public record ClusterResponse(
         List<JobSummary> jobs,
@@ -18,7 +19,8 @@ public record ClusterResponse(
         int movingShardCount,
         boolean isBalanced,
         String waitReason,
-        boolean mayHaveUnknownShards) {
+        boolean mayHaveUnknownShards,
+        boolean isRestoringLog) {
     public record JobSummary(
             String name, JobState jobState, int workerCount, int taskCount, boolean hasUnfinishedImport) {
         public static JobSummary fromStatus(StatusResponse status, boolean hasUnfinishedImport) {

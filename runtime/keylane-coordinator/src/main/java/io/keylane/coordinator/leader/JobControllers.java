@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The controllers of a leadership, by job name. A controller exists while its job has state, a worker or an editor. */
@@ -87,6 +88,9 @@ final class JobControllers {
         if (jobName == null ? jobNames.isEmpty() && storage.recovery.isPending() : !jobNames.contains(jobName)) {
             requireRestoredLog();
         }
+        if (jobName == null && jobNames.size() == 1) {
+            jobNames = addLostJobNames(jobNames);
+        }
         if (jobName == null && jobNames.size() <= 1) {
             return jobNames.isEmpty() ? null : getController(jobNames.get(0));
         }
@@ -95,6 +99,17 @@ final class JobControllers {
                     "job='%s' must be one of %s".formatted(Objects.requireNonNullElse(jobName, ""), jobNames));
         }
         return getController(jobName);
+    }
+
+    /** A request without a job's name may be meant for a job that the log has yet to restore. */
+    private List<String> addLostJobNames(List<String> jobNames) {
+        Stream<String> lostJobNames = context.state.listLostJobs().stream()
+                .map(job -> ImportNames.toJobName(job.name()))
+                .filter(name -> !name.isEmpty());
+        return Stream.concat(jobNames.stream(), lostJobNames)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** A job counts from the start of its import. */

@@ -92,7 +92,8 @@ final class StorageAdmin {
                 movingShardCount,
                 isBalanced,
                 isBalanced ? "" : describeWait(jobs, views, degradedNodes),
-                mayHaveUnknownShards);
+                mayHaveUnknownShards,
+                storage.recovery.isRestoringLog());
     }
 
     /** Returns the nodes with an unavailable or lagging replica. Its shard is rebalanced only after the repair. */

@@ -30,7 +30,7 @@ public final class ShardMoveMonitor {
     /** Returns when {@code nodeNames} have reported and no shard moves. */
     public ClusterResponse waitUntilBalanced(List<String> nodeNames) {
         return waitUntil(cluster -> cluster.isBalanced()
-                && !cluster.mayHaveUnknownShards()
+                && !cluster.isRestoringLog()
                 && nodeNames.stream().allMatch(name -> cluster.findNode(name).isPresent()));
     }
 

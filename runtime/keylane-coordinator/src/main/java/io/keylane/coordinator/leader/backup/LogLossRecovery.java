@@ -9,6 +9,7 @@ import io.keylane.coordinator.state.ClusterRecord.LogIdentity;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.JobRestoration;
+import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.message.BackupMessage.Backup;
 import io.keylane.protocol.message.BackupMessage.BackupPosition;
 import io.keylane.protocol.message.BackupMessage.BackupRequest;
@@ -114,6 +115,15 @@ public final class LogLossRecovery {
                         .flatMapToInt(StorageRegistry::listJobIds)
                         .anyMatch(this::isLost)
                 || context.state.getJobs().stream().anyMatch(job -> storage.findNodeAhead(job) != null);
+    }
+
+    /** Like {@link #mayHaveUnknownShards}, but false for jobs without a backup, which wait for an operator. */
+    public boolean isRestoringLog() {
+        return isPending()
+                || !clusterBackups.isRecordCurrent()
+                || context.state.getJobs().stream()
+                        .anyMatch(job ->
+                                !(job.lifecycle() instanceof Lifecycle.LogLost) && storage.findNodeAhead(job) != null);
     }
 
     /** Describes a lost job that has replaced {@code job}, or returns null. */
