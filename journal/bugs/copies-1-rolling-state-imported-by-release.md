@@ -19,6 +19,8 @@ The mark applies once, to a rolling state without `sources`, which only 0.4.0 ha
 | A savepoint | Nothing | Always |
 | An export | Nothing | Always. The bound of rolling-1 (`ExportedTtls`) is deleted. |
 
+[lowered-1](lowered-1-watermark-lowered-by-release.md) has since extended the mark to all jobs.
+
 **Tests.** `ExportedRollingStatesTest.marksInputThatExpiredBeforeImportOfEarlierRelease` was the expected failure. `ImportedRollingStateTest` failed without the coordinators' part.
 `ReleasedFeatureDataIT` still compares every line. Its restores now expect "incomplete" for exactly the windows that begin at or before the saved watermark, as its import does, and each checks the missed times of all three states in a final export.
 Its data directory, which no import has created, stays complete. The two unit tests of the deleted bound are deleted.

@@ -1,19 +1,22 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
+import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.MissedInput;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.testsupport.KnownIssue;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The input that a rolling state has missed in a job that an import or a restore has created. */
+/** The input that a rolling state has missed after an import, a restore or an upgrade from release 0.4.0. */
 final class ImportedRollingStateTest {
     private static final long WATERMARK = 500;
     private static final MissedInput DECLARED_INPUT =
@@ -35,6 +38,30 @@ final class ImportedRollingStateTest {
         importState(DECLARED_INPUT);
 
         assertThat(getMaxMissedTime(startWorker().assignment.catalog())).isEqualTo(Long.MIN_VALUE);
+    }
+
+    /** That release has recorded neither a lowered watermark nor a source that was connected later. */
+    @Test
+    void marksInputUpToWatermarkIfEarlierReleaseHasStoredStateWithoutImport() {
+        startWorker(MissedInput.NONE).summary = new EpochSummary(List.of(), WATERMARK, List.of(), null, null);
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.getJob().isImported()).isFalse();
+        assertThat(getMaxMissedTime(getPin().catalog())).isEqualTo(WATERMARK);
+        assertThat(getMaxMissedTime(startWorker().assignment.catalog())).isEqualTo(WATERMARK);
+        assertThat(getMaxMissedTime(cluster.getJob().storedCatalog())).isEqualTo(WATERMARK);
+    }
+
+    /** That release has lowered the watermark to {@code WATERMARK}, after a record at {@code WATERMARK + 100} had expired. */
+    @KnownIssue("lowered-2: release 0.4.0 has recorded no event time above a lowered watermark.")
+    @Test
+    void failsToMarkInputAboveWatermarkThatEarlierReleaseHasLowered() {
+        importState(MissedInput.NONE);
+
+        long maxMissedTime = getMaxMissedTime(startWorker().assignment.catalog());
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(maxMissedTime).isGreaterThanOrEqualTo(WATERMARK + 100));
     }
 
     private void importState(MissedInput stored) {
@@ -63,12 +90,16 @@ final class ImportedRollingStateTest {
     }
 
     private ScriptedWorker startWorker() {
+        return startWorker(DECLARED_INPUT);
+    }
+
+    private ScriptedWorker startWorker(MissedInput declared) {
         ScriptedWorker worker = cluster.startWorker("worker-0");
         StateSchema first = worker.schemas.get(0);
         worker.schemas = List.of(
                 first,
                 new StateSchema(first.operator(), "features", StateSchema.Kind.VALUE, first.keyFormat(), "", "long")
-                        .withMissedInput(DECLARED_INPUT));
+                        .withMissedInput(declared));
         cluster.runForMillis(15_000);
         return worker;
     }

@@ -70,6 +70,7 @@ final class ScriptedWorker implements MessageHandler {
     boolean needsCheckpoint;
     boolean hasInputEnded;
     long maxWatermark = Long.MAX_VALUE;
+    EpochSummary summary = EpochSummary.EMPTY;
     Failure failure;
     WorkerPhase phase = WorkerPhase.READY;
 
@@ -268,7 +269,7 @@ final class ScriptedWorker implements MessageHandler {
                 Arrays.stream(tasks)
                         .mapToLong(task -> hasInputEnded ? watermark : 1000 * watermark + task)
                         .toArray(),
-                EpochSummary.EMPTY,
+                summary,
                 new int[0],
                 new long[0],
                 List.of());

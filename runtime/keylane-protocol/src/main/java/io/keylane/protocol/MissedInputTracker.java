@@ -59,8 +59,8 @@ public record MissedInputTracker(
     }
 
     /**
-     * Marks all input up to the expiry watermark in each rolling state that release 0.4.0 has stored. Its import recorded neither its
-     * watermark nor the former TTL, which may have been 1 ms.
+     * Marks all input up to the expiry watermark in each rolling state that release 0.4.0 has stored. It recorded neither a lowered
+     * watermark, nor a source that was connected later, nor the TTL before an import, which may have been 1 ms.
      */
     public static StateCatalog markUnrecordedExpiry(StateCatalog catalog, JobWatermarks watermarks) {
         return catalog.mapSchemas(

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,9 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
     /** The watermark of the export and of the restored savepoints. */
     private static final long SAVED_WATERMARK = 1_700_000_007_689L;
 
+    /** The watermark of the killed cluster's last checkpoint. */
+    private static final long STORED_WATERMARK = 1_700_000_010_579L;
+
     @BeforeEach
     void extractRelease() throws IOException {
         extractArchive("0.4.0-features");
@@ -34,8 +38,14 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
     @Test
     void resumesKilledClusterWithExchangeLogAndRunningBackfill() throws IOException {
         selectStoredCluster("files");
+        Set<String> publishedLines = Set.copyOf(readFileOutput());
 
-        continueJob(List.of(), readExpectedOutput());
+        continueJob(
+                List.of(),
+                readExpectedOutput().stream()
+                        .map(line -> publishedLines.contains(line) || isInStoredCheckpoint(line) ? line : markIncompleteValue(line, STORED_WATERMARK))
+                        .toList());
+        assertMissedTimes(STORED_WATERMARK);
     }
 
     @Test
@@ -66,22 +76,34 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
         }
     }
 
+    /** Returns whether the paused worker had reached this rolling result. Its last ones are only in its outbox. */
+    private static boolean isInStoredCheckpoint(String line) {
+        String[] fields = line.split(" ", -1);
+        return switch (fields[0]) {
+            case "rolling" -> Long.parseLong(fields[1]) <= 915;
+            case "ordered" -> FeatureFixtureJob.getEventTime(Long.parseLong(fields[1])) <= FeatureFixtureJob.getEventTime(884);
+            default -> false;
+        };
+    }
+
     private List<?> getKeyOption() {
         return List.of("--encryption-key", fixtureDirectory.resolve("files/savepoint.key"));
     }
 
-    /** Neither an export nor a savepoint of that release says whether an import has lengthened a window. */
     private void loadIntoNewCluster(List<?> options) throws IOException {
         Path workingDirectory = Files.createDirectory(fixtureDirectory.resolve("new"));
         Files.copy(fixtureDirectory.resolve("files/history.jsonl"), workingDirectory.resolve("history.jsonl"));
         selectCluster("new");
         List<String> expectedOutput = new ArrayList<>(readExpectedOutput());
         expectedOutput.removeAll(readOutputBeforeSavepoint());
-        expectedOutput.replaceAll(ReleasedFeatureDataIT::markIncompleteValue);
+        expectedOutput.replaceAll(line -> markIncompleteValue(line, SAVED_WATERMARK));
 
         continueJob(options, expectedOutput);
+        assertMissedTimes(SAVED_WATERMARK);
+    }
 
-        // No window begins after the watermark, so only the header shows when the states become complete.
+    /** No window begins after the watermark, so only the header shows when the states become complete. */
+    private void assertMissedTimes(long watermark) throws IOException {
         String export = runInStartDirectory("state export").requireSuccess().output();
         JsonNode states = AdminJson.MAPPER
                 .readTree(export.lines().findFirst().orElseThrow())
@@ -90,12 +112,13 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
                 .as("%s", states)
                 .isTrue();
         assertThat(states).hasSize(3).allSatisfy(state -> {
-            assertThat(state.path("max_missed_event_time").asLong()).isEqualTo(SAVED_WATERMARK);
+            assertThat(state.path("max_missed_event_time").asLong()).isEqualTo(watermark);
             assertThat(state.has("later_missed_times")).isFalse();
         });
     }
 
-    private static String markIncompleteValue(String line) {
+    /** No data of that release says whether a command has removed input from a rolling state. */
+    private static String markIncompleteValue(String line, long watermark) {
         String[] fields = line.split(" ", -1);
         if (!List.of("rolling", "ordered", "backfill").contains(fields[0])) {
             return line;
@@ -103,7 +126,7 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
         long firstMillis = FeatureFixtureJob.getEventTime(Long.parseLong(fields[1]))
                 - FeatureFixtureJob.LONG_WINDOW.toMillis()
                 + 1;
-        return firstMillis <= SAVED_WATERMARK ? line.replace("true", "false") : line;
+        return firstMillis <= watermark ? line.replace("true", "false") : line;
     }
 
     private void continueJob(List<?> options, List<String> expectedOutput) {

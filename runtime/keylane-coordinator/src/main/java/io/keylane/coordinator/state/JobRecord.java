@@ -161,11 +161,9 @@ public record JobRecord(
         return (attempt.workers().isEmpty() ? point : point.withRemovalsOf(attempt)).positions();
     }
 
-    /** Returns {@code storedCatalog} with the input that an import of release 0.4.0 may have omitted from its rolling states. */
+    /** Returns {@code storedCatalog} with the input that release 0.4.0 may have omitted from its rolling states. */
     public StateCatalog resolveStoredCatalog() {
-        return isImported
-                ? MissedInputTracker.markUnrecordedExpiry(storedCatalog, recoveryPoint.getWatermarks())
-                : storedCatalog;
+        return MissedInputTracker.markUnrecordedExpiry(storedCatalog, recoveryPoint.getWatermarks());
     }
 
     /** Returns the message that starts the attempt. Valid until the attempt has completed a checkpoint. */

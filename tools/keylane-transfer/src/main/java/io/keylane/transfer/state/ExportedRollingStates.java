@@ -109,7 +109,6 @@ public final class ExportedRollingStates {
             }
             return MissedInputTracker.markExpiredInput(
                     catalog,
-                    // An export does not say whether an import has created its job.
                     MissedInputTracker.markUnrecordedExpiry(
                             applyEntry(schema, entry), entry.toMissedInput(), watermarks),
                     watermarks,
