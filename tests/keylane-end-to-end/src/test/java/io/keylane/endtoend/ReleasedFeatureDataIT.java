@@ -43,7 +43,9 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
         continueJob(
                 List.of(),
                 readExpectedOutput().stream()
-                        .map(line -> publishedLines.contains(line) || isInStoredCheckpoint(line) ? line : markIncompleteValue(line, STORED_WATERMARK))
+                        .map(line -> publishedLines.contains(line) || isInStoredCheckpoint(line)
+                                ? line
+                                : markIncompleteValue(line, STORED_WATERMARK))
                         .toList());
         assertMissedTimes(STORED_WATERMARK);
     }
@@ -81,7 +83,8 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
         String[] fields = line.split(" ", -1);
         return switch (fields[0]) {
             case "rolling" -> Long.parseLong(fields[1]) <= 915;
-            case "ordered" -> FeatureFixtureJob.getEventTime(Long.parseLong(fields[1])) <= FeatureFixtureJob.getEventTime(884);
+            case "ordered" ->
+                FeatureFixtureJob.getEventTime(Long.parseLong(fields[1])) <= FeatureFixtureJob.getEventTime(884);
             default -> false;
         };
     }

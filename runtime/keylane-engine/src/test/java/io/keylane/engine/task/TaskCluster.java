@@ -14,6 +14,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
@@ -45,9 +46,14 @@ final class TaskCluster {
 
     final SimulatedCluster simulation;
     final VersionedStorage storage;
-    final StateCatalog catalog;
     final TaskLimits limits;
     final TaskTiming timing;
+
+    /** Applies from the next attempt on. */
+    StateCatalog catalog;
+
+    /** Applies from the next attempt on. */
+    List<SkippedRecord> skippedRecords = List.of();
 
     /** By how much the wall clock of all tasks is ahead. */
     long clockErrorMillis;
@@ -279,7 +285,7 @@ final class TaskCluster {
                 new Takeover(taskCount, List.of(), completed.epoch(), List.of()),
                 eventTime,
                 Map.of(),
-                List.of(),
+                skippedRecords,
                 formerPartitionCounts,
                 formerPartitionCounts.keySet().stream()
                         .collect(Collectors.toMap(

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskHost {
     final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     final FakeStateClient client;
+    final BackfillSuspension backfillSuspension = new BackfillSuspension(List.of());
     final Map<Long, TaskCheckpoint> checkpoints = new HashMap<>();
 
     private final int taskIndex;
@@ -67,7 +68,7 @@ final class TaskHost {
                 new RetainedCaches(),
                 new CallSlots(),
                 List.of(),
-                new BackfillSuspension(List.of()));
+                backfillSuspension);
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
         for (ExchangeEnd end : exchangeEnds) {
