@@ -3,6 +3,8 @@ package io.keylane.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.keylane.node.admin.AdminJson;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,32 @@ class ChaosIT {
         assertThat(report.path("compared_entry_count").asLong()).isPositive();
         assertThat(directory.resolve("cluster/logs/worker-0.log")).content().contains("without transactions");
         assertThat(Keylane.findProcesses(directory)).isEmpty();
+    }
+
+    @Test
+    void keepsCheckpointsElasticDuringLookups() throws IOException {
+        JsonNode report = Keylane.runCommand(
+                        "chaos",
+                        "--seed=1",
+                        "--seconds=10",
+                        "--rate=500",
+                        "--faults=pause",
+                        "--max-fault-seconds=1",
+                        "--set=checkpoint.mode=elastic",
+                        "--json",
+                        "--dir",
+                        directory,
+                        "--base-port",
+                        Keylane.findFreePorts())
+                .parseJson();
+
+        assertThat(report.path("passed").asBoolean()).isTrue();
+        assertThat(report.path("lookup_answer_count").asLong()).isPositive();
+        JsonNode checkpoints = AdminJson.MAPPER.readTree(directory.resolve("checkpoints.json").toFile());
+        assertThat(checkpoints)
+                .as("the unaligned checkpoints with input, which starts after the lookups")
+                .filteredOn(checkpoint -> checkpoint.path("is_unaligned").asBoolean())
+                .anyMatch(checkpoint -> checkpoint.at("/source_offsets/0/offset").asLong() > 0);
     }
 
     @Test
