@@ -62,11 +62,13 @@ class ChaosIT {
 
         assertThat(report.path("passed").asBoolean()).isTrue();
         assertThat(report.path("lookup_answer_count").asLong()).isPositive();
-        JsonNode checkpoints = AdminJson.MAPPER.readTree(directory.resolve("checkpoints.json").toFile());
+        JsonNode checkpoints =
+                AdminJson.MAPPER.readTree(directory.resolve("checkpoints.json").toFile());
         assertThat(checkpoints)
                 .as("the unaligned checkpoints with input, which starts after the lookups")
                 .filteredOn(checkpoint -> checkpoint.path("is_unaligned").asBoolean())
-                .anyMatch(checkpoint -> checkpoint.at("/source_offsets/0/offset").asLong() > 0);
+                .anyMatch(
+                        checkpoint -> checkpoint.at("/source_offsets/0/offset").asLong() > 0);
     }
 
     @Test

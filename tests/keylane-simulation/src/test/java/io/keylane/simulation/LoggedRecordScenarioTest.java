@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -35,6 +36,7 @@ import io.keylane.stateclient.lookup.KeyState;
 import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.edit.LoggedEffects;
 import io.keylane.transfer.editor.StateEditor;
 import io.keylane.transfer.editor.ToolReaders;
@@ -443,6 +445,23 @@ class LoggedRecordScenarioTest {
 
         assertThat(getOutput())
                 .containsExactlyInAnyOrder("first", "before", "copy of before", "after", "copy of after");
+    }
+
+    @KnownIssue("skips-2: a checkpoint commits the watermark of a record that it has only logged.")
+    @Test
+    void failsToRemoveWatermarkOfSkippedRecord() {
+        cluster.input.appendRecord(0, new Event(key, 1000, "before"));
+        cluster.input.appendRecord(0, new Event(key, 60_000, "poison"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(skipLoggedRecord(2)).isCompleted();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        long watermark =
+                cluster.getJobRecord().recoveryPoint().positions().get(0).getLastWatermark();
+        assertThat(getOutput()).containsExactly("first", "before");
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(watermark).isEqualTo(999));
     }
 
     private void logPoisonRecordWithCopy(SecondEffect effect) {

@@ -83,7 +83,8 @@ final class LookupSampler {
                                 .mapToObj(generator::getCardId))
                 .toList();
         // Default lookups would align all epochs of an elastic job, so that no fault would meet an exchange log.
-        LookupQuery query = LookupQuery.forKeys("card", cardIds).withStates("profile").withAppliedOffsets();
+        LookupQuery query =
+                LookupQuery.forKeys("card", cardIds).withStates("profile").withAppliedOffsets();
         KeyValues minimum = random.nextBoolean() ? previousResult : null;
         List<KeyValues> results;
         try {
