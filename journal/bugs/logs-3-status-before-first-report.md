@@ -8,4 +8,7 @@
 
 **Considered, not built.** A 503 until the first report. A new cluster would then have no status while its storage nodes are misconfigured, which is when an operator needs one. With a timeout, the same answer only comes later.
 
-**Test.** `LostJobAnswersTest.describesNewClusterBeforeFirstReports`.
+**A second case**, from [a later test](../checks/logs.md). No running storage node has a backup of a lost job, and it has no worker. `status` waits for a worker, `checkpoints` prints none with exit code 0, and `skip` says "No job has been created yet".
+A worker's registration gives the job a failed record, whose status names the loss. The leader knows of the lost job, so a fix is possible; there was no time to attempt it.
+
+**Tests.** `LostJobAnswersTest.describesNewClusterBeforeFirstReports` and `deniesJobWithoutBackupAndWorker`.

@@ -74,6 +74,20 @@ final class LostJobAnswersTest {
                 .isThrownBy(() -> assertThat(reason).isNotEqualTo("Waiting for a worker"));
     }
 
+    @KnownIssue("logs-3: a lost job has no controller until a worker registers or a backup arrives.")
+    @Test
+    void deniesJobWithoutBackupAndWorker() {
+        cluster.crashWorkers();
+        cluster.startCoordinatorsWithEmptyLog();
+        cluster.runForMillis(15_000);
+        assertThat(cluster.log.getCommittedState().listLostJobs()).hasSize(1);
+
+        var failure = assertThatThrownBy(() -> cluster.getLeader().stopJob(null).cancel(false));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> failure.hasMessageNotContaining("No job has been created yet"));
+    }
+
     private void loseLogsAndReports() {
         cluster.crashWorkers();
         cluster.simulation
