@@ -62,7 +62,8 @@ def run_scenario(environment):
     standby.start_cluster("--restore", savepoint, "--translate-offsets", *key_options)
     skips = standby.export_state()[0].get("skipped_records", [])
     if not IS_CONTROL and {"prune", "move"} & set(steps):
-        return [skip.get("end_offset", 0) > 7 for skip in skips] != [True], f"the mirror's job has the skips {skips}; expected one with end_offset > 7"
+        # The original identifies no position before offset 7, which is 9 in the mirror.
+        return [skip.get("end_offset") for skip in skips] != [9], f"the mirror's job has the skips {skips}; expected one with end_offset=9"
     offsets = [skip["offset"] for skip in skips]
     return offsets != [7], f"the mirror's job skips the offsets {offsets}; expected [7]"
 

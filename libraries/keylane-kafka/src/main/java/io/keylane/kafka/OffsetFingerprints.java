@@ -91,7 +91,12 @@ final class OffsetFingerprints implements AutoCloseable {
             throw new ConnectorException("the job has read no record, but those of %s before offset=%d have expired"
                     .formatted(partition, startOffset));
         }
-        long offset = fingerprint.equals(START) ? 0 : findRecords(fingerprint, endOffset);
+        long offset;
+        try {
+            offset = fingerprint.equals(START) ? 0 : findRecords(fingerprint, endOffset);
+        } catch (AmbiguousFingerprintException exception) {
+            throw new ConnectorException(String.valueOf(exception.getMessage()));
+        }
         requireNoDuplicates(Math.max(startOffset, offset - DUPLICATE_LOOKBACK_OFFSETS), offset, endOffset);
         return offset;
     }
@@ -100,41 +105,51 @@ final class OffsetFingerprints implements AutoCloseable {
         if (fingerprint.equals(Source.EXPIRED_FINGERPRINT) || fingerprint.equals(START)) {
             throw new ConnectorException("fingerprint='%s' identifies no record".formatted(fingerprint));
         }
-        return findRecords(fingerprint, getEndOffset(OffsetQuery.Target.LAST_STABLE)) - 1;
+        try {
+            return findRecords(fingerprint, getEndOffset(OffsetQuery.Target.LAST_STABLE)) - 1;
+        } catch (AmbiguousFingerprintException exception) {
+            return -1;
+        }
     }
 
     /** Returns the offset after the records of {@code fingerprint}. */
-    private long findRecords(String fingerprint, long endOffset) {
+    private long findRecords(String fingerprint, long endOffset) throws AmbiguousFingerprintException {
         String[] fields = fingerprint.split(":", 3);
         long timestamp = Long.parseLong(fields[0]);
         long recordCount = Long.parseLong(fields[1]);
         long offset = -1;
+        boolean hasTimestamp = false;
         if (recordCount == 0) {
             offset = findUniqueRecord(fingerprint, timestamp, endOffset);
         } else {
             var digest = new RecordDigest(timestamp);
             readRecords(digest, recordCount, endOffset);
+            hasTimestamp = digest.recordCount > 0;
             if (digest.formatFingerprint(digest.recordCount).equals(fingerprint)) {
                 offset = digest.nextOffset;
             }
         }
         if (offset < 0) {
-            throw new ConnectorException(
+            String message =
                     ("topic '%s' lacks the savepoint's last %d records, which have the timestamp %s."
                                     + " It is behind the savepoint, or is no mirror with the same partitions, timestamps, keys and values")
-                            .formatted(partition.topic(), Math.max(1, recordCount), Instant.ofEpochMilli(timestamp)));
+                            .formatted(partition.topic(), Math.max(1, recordCount), Instant.ofEpochMilli(timestamp));
+            if (hasTimestamp) {
+                throw new AmbiguousFingerprintException(message);
+            }
+            throw new ConnectorException(message);
         }
         return offset;
     }
 
     /** Returns the offset after that record, or -1. */
-    private long findUniqueRecord(String fingerprint, long timestamp, long endOffset) {
+    private long findUniqueRecord(String fingerprint, long timestamp, long endOffset) throws AmbiguousFingerprintException {
         long offset = -1;
         seekTimestamp(timestamp, endOffset);
         for (var record = readRecord(endOffset); record != null; record = readRecord(endOffset)) {
             if (record.timestamp() == timestamp && formatSingleRecord(record).equals(fingerprint)) {
                 if (offset >= 0) {
-                    throw new ConnectorException(
+                    throw new AmbiguousFingerprintException(
                             "%s has the savepoint's last record twice, before offset=%d and offset=%d"
                                     .formatted(partition, offset, record.offset() + 1));
                 }
@@ -265,6 +280,15 @@ final class OffsetFingerprints implements AutoCloseable {
     @Override
     public void close() {
         consumer.close();
+    }
+
+    /** The partition may have the fingerprint's last record: it has a duplicate, or differs in other records with its timestamp. */
+    private static final class AmbiguousFingerprintException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        AmbiguousFingerprintException(String message) {
+            super(message);
+        }
     }
 
     /** Omits the headers, to which some mirrors add their own. */

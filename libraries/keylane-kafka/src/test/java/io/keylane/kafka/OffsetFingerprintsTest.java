@@ -96,6 +96,22 @@ class OffsetFingerprintsTest extends BrokerFixture {
             assertThatThrownBy(() -> computeFingerprint(offset)).hasMessageContaining("as compaction does");
         }
         assertThatThrownBy(() -> mirror.findOffset(0, computeFingerprint(5))).hasMessageContaining("last record twice");
+        assertThat(mirror.findRecord(0, computeFingerprint(5))).isEqualTo(-1);
+    }
+
+    @Test
+    void reportsRecordAsAmbiguousUntilMirrorHasLostAllWithItsTimestamp() throws Exception {
+        List<ProducerRecord<String, String>> records = Stream.of(1, 1, 2)
+                .map(millis -> new ProducerRecord<>(topic, 0, nowMillis + millis, "key", "value"))
+                .toList();
+        broker.produceRecords(records);
+        Source<String> mirror = createMirror(records);
+        String fingerprint = computeFingerprint(2);
+
+        broker.deleteRecords(new TopicPartition(topic + "mirror", 0), 1);
+        assertThat(mirror.findRecord(0, fingerprint)).isEqualTo(-1);
+        broker.deleteRecords(new TopicPartition(topic + "mirror", 0), 2);
+        assertThatThrownBy(() -> mirror.findRecord(0, fingerprint)).hasMessageContaining("lacks the savepoint's last");
     }
 
     @Test

@@ -92,7 +92,7 @@ public interface Source<T> {
 
     /**
      * Returns the offset of the last record before the position of {@code fingerprint}. Unlike {@link #findOffset}, it need not examine
-     * the later records.
+     * the later records. Returns -1 if {@code partition} may have that record, but {@code fingerprint} does not identify its offset.
      *
      * @throws ConnectorException if {@code partition} lacks that record
      */

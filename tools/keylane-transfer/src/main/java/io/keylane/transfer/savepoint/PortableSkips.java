@@ -118,7 +118,7 @@ final class PortableSkips {
     }
 
     /**
-     * A passed skip without a {@code fingerprint} keeps only an offset that follows its record. Omits and reports each skip whose record
+     * A passed skip without an unambiguous {@code fingerprint} keeps only an offset that follows its record. Omits and reports each skip whose record
      * the copy lacks. {@code copies} maps each translated position to that in the copy.
      */
     static List<SavedSkip> translateSkips(
@@ -143,13 +143,16 @@ final class PortableSkips {
         String cause = "the savepoint has no fingerprint for it";
         try {
             if (fingerprint != null) {
-                return createSkip(skip, copy, source.findRecord(skip.partition(), fingerprint), null);
-            } else if (skip.offset() < saved.offset() && !NO_RECORD.equals(laterFingerprint)) {
+                long offset = source.findRecord(skip.partition(), fingerprint);
+                if (offset >= 0) {
+                    return createSkip(skip, copy, offset, null);
+                }
+                cause = "its fingerprint is ambiguous in the mirror";
+            }
+            if (skip.offset() < saved.offset() && !NO_RECORD.equals(laterFingerprint)) {
+                long laterOffset = laterFingerprint == null ? -1 : source.findRecord(skip.partition(), laterFingerprint);
                 long endOffset = Math.min(
-                        laterFingerprint == null
-                                ? Long.MAX_VALUE
-                                : source.findRecord(skip.partition(), laterFingerprint) + 1,
-                        findPassedOffset(graph, skip, copy, copies));
+                        laterOffset < 0 ? Long.MAX_VALUE : laterOffset + 1, findPassedOffset(graph, skip, copy, copies));
                 System.err.printf(
                         "The skip of %s cannot be located in the mirror. A backfill must start that partition at offset=%d or later.%n",
                         location, endOffset);

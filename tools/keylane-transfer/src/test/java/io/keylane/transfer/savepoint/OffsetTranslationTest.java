@@ -311,6 +311,20 @@ class OffsetTranslationTest {
         assertThat(translated.listSkips()).map(SavedSkip::toRecord).containsExactly(createUnlocatedRecord(105));
     }
 
+    /** The ambiguous fingerprint is that of the skipped record, or of a later one if that has expired. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 20})
+    void boundsPassedSkipWithAmbiguousFingerprintByPosition(long expiredOffset) throws IOException {
+        skips = List.of(createSkip("in", "a", 2), createSkip("in", "a", 60));
+        var original = new Topic("a", 1);
+        original.expiredOffset = expiredOffset;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 50));
+        Topic mirror = createMirror("a", 1);
+        mirror.hasAmbiguousRecords = true;
+
+        assertThat(translateSkips(manifest, Map.of("in", mirror))).containsExactly(createUnlocatedRecord(150));
+    }
+
     @Test
     void keepsBoundOfSkipInNextMirror() throws IOException {
         skips = List.of(new SavedSkip("in", 0, "a", SkippedRecord.UNKNOWN_OFFSET, 1000, null, null, 3L));
@@ -435,6 +449,7 @@ class OffsetTranslationTest {
         final int partitionCount;
         long offsetShift;
         boolean hasDuplicates;
+        boolean hasAmbiguousRecords;
         long expiredOffset = -1;
         long markerOffset = -2;
         long endOffset = OffsetRange.NO_END;
@@ -484,6 +499,11 @@ class OffsetTranslationTest {
                 throw new RepeatedRecordsException("it repeats records", offset);
             }
             return offset;
+        }
+
+        @Override
+        public long findRecord(int partition, String fingerprint) {
+            return hasAmbiguousRecords ? -1 : Source.super.findRecord(partition, fingerprint);
         }
 
         @Override
