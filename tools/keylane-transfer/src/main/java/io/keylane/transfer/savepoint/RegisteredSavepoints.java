@@ -62,9 +62,14 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
 
     /** Returns the locations with the address of {@code storage} on all machines. It need not exist. */
     public List<SavepointLocation> findLocations(SavepointStorage storage) throws IOException {
+        return selectLocations(listLocations(), storage);
+    }
+
+    private static List<SavepointLocation> selectLocations(List<SavepointLocation> locations, SavepointStorage storage)
+            throws IOException {
         List<String> paths =
                 List.of(storage.toString(), storage.getCanonicalAddress().text());
-        return listLocations().stream()
+        return locations.stream()
                 .filter(location -> paths.contains(location.path()))
                 .toList();
     }
@@ -73,7 +78,10 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
     public void deleteSavepoint(SavepointStorage storage) throws IOException {
         List<SavepointLocation> locations = new ArrayList<>();
         Map<SavepointLocation, ServerAlias> aliases = new HashMap<>();
-        for (SavepointLocation location : findLocations(storage)) {
+        // The job's erasures would otherwise keep naming another job's entry for this savepoint.
+        List<SavepointLocation> candidates = new ArrayList<>(listLocations());
+        candidates.addAll(client.describeErasureScope(jobName).sharedSavepoints());
+        for (SavepointLocation location : selectLocations(candidates, storage)) {
             if (isRegisteredStorage(location, storage.access)) {
                 locations.add(location);
             } else {
