@@ -4,12 +4,13 @@ after that must equal rolling_model.py. --lengthen-by=import changes the windows
 
 import argparse
 import shutil
+import time
 from collections import Counter
 from pathlib import Path
 
 from harness import IncompleteRun, run_main, wait_until
 from random_rolling import PARTITION_COUNT, Load, ReleaseCluster
-from rolling_model import check_results
+from rolling_model import MINUTE_MILLIS, check_results
 
 SHORT_STATES = {"state-s0": "plain/a,b/1,10/5", "state-c0": "chained/a/2,20/0", "state-s1": "plain/a/1,5/0", "state-u0": "plain/a,b/1,10/30"}
 LONG_STATES = SHORT_STATES | {"state-s0": "plain/a,b/1,40/30", "state-c0": "chained/a/2,40/5", "state-s1": "plain/a/1,60/0"}
@@ -21,6 +22,7 @@ def run_test():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--lengthen-by", choices=("upgrade", "import"), default="upgrade")
     parser.add_argument("--in-place", action="store_true", help="upgrades the cluster instead of importing its export")
+    parser.add_argument("--lower-minutes", type=int, default=0, help="then lowers the watermark on that release, and repeats those minutes")
     parser.add_argument("--control", action="store_true")
     options = parser.parse_args()
     settings = ["job.key-groups=16", "worker.warm-up=0s", "checkpoint.interval=200ms"]
@@ -51,6 +53,10 @@ def run_test():
         else:
             cluster.upgrade_job(**LONG_STATES)
         process_events(600)
+        if options.lower_minutes:
+            load.time -= options.lower_minutes * MINUTE_MILLIS
+            cluster.run_checked(["state", "lower-watermark"], time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(load.time // 1000)))
+            process_events(100)
         if options.in_place:
             cluster.run_checked(["cluster", "stop"])
             cluster.release = None

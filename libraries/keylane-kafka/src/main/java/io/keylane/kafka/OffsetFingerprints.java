@@ -130,10 +130,9 @@ final class OffsetFingerprints implements AutoCloseable {
             }
         }
         if (offset < 0) {
-            String message =
-                    ("topic '%s' lacks the savepoint's last %d records, which have the timestamp %s."
-                                    + " It is behind the savepoint, or is no mirror with the same partitions, timestamps, keys and values")
-                            .formatted(partition.topic(), Math.max(1, recordCount), Instant.ofEpochMilli(timestamp));
+            String message = ("topic '%s' lacks the savepoint's last %d records, which have the timestamp %s."
+                            + " It is behind the savepoint, or is no mirror with the same partitions, timestamps, keys and values")
+                    .formatted(partition.topic(), Math.max(1, recordCount), Instant.ofEpochMilli(timestamp));
             if (hasTimestamp) {
                 throw new AmbiguousFingerprintException(message);
             }
@@ -143,7 +142,8 @@ final class OffsetFingerprints implements AutoCloseable {
     }
 
     /** Returns the offset after that record, or -1. */
-    private long findUniqueRecord(String fingerprint, long timestamp, long endOffset) throws AmbiguousFingerprintException {
+    private long findUniqueRecord(String fingerprint, long timestamp, long endOffset)
+            throws AmbiguousFingerprintException {
         long offset = -1;
         seekTimestamp(timestamp, endOffset);
         for (var record = readRecord(endOffset); record != null; record = readRecord(endOffset)) {

@@ -150,9 +150,11 @@ final class PortableSkips {
                 cause = "its fingerprint is ambiguous in the mirror";
             }
             if (skip.offset() < saved.offset() && !NO_RECORD.equals(laterFingerprint)) {
-                long laterOffset = laterFingerprint == null ? -1 : source.findRecord(skip.partition(), laterFingerprint);
+                long laterOffset =
+                        laterFingerprint == null ? -1 : source.findRecord(skip.partition(), laterFingerprint);
                 long endOffset = Math.min(
-                        laterOffset < 0 ? Long.MAX_VALUE : laterOffset + 1, findPassedOffset(graph, skip, copy, copies));
+                        laterOffset < 0 ? Long.MAX_VALUE : laterOffset + 1,
+                        findPassedOffset(graph, skip, copy, copies));
                 System.err.printf(
                         "The skip of %s cannot be located in the mirror. A backfill must start that partition at offset=%d or later.%n",
                         location, endOffset);

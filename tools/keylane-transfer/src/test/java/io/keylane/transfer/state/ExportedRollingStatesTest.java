@@ -15,6 +15,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.TimeRanges;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.load.ExportFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -108,6 +109,21 @@ class ExportedRollingStatesTest {
 
         assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + lines)))
                 .isEqualTo(500);
+    }
+
+    /** Records up to 700 had expired before that release lowered its watermarks to 500. */
+    @KnownIssue("predecessors-2: release 0.4.0 has not recorded the watermark that it has lowered.")
+    @Test
+    void failsToMarkInputThatExpiredBeforeEarlierReleaseLoweredWatermark() throws IOException {
+        ObjectNode header = TestExports.exportHeader(
+                TestExports.createCatalog(ROLLING_JOB),
+                new JobWatermarks(WATERMARKS.positions(), new long[] {500}, new EventTimeState(List.of(), 500)));
+        header.putObject("rolling_states").putObject("op/features");
+
+        long missedTime = computeMaxMissedTime(importState(header));
+
+        assertThatThrownBy(() -> assertThat(missedTime).isGreaterThanOrEqualTo(700))
+                .isInstanceOf(AssertionError.class);
     }
 
     /** This release has exported a savepoint of release 0.4.0, and knows only its last TTL. */
