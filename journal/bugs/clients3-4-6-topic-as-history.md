@@ -15,5 +15,5 @@ The live partitions then have no start offset, so only a job that has their posi
 
 **Tests.** Four tests of `TopicHistoryTest` failed without the fix. `readsToEndAfterAddition` has since taken its limit from `AlignmentPlan`, which was the same unlimited one.
 
-**Cost.** A new job whose history's end offsets forget a partition now waits instead of being refused; the worker's log names the partition.
+**Cost.** A new job whose history's end offsets forget a partition waited until the fix of [sources-4](sources-4-forgotten-history.md).
 An addition during the history starts no merge, so the history must already have its records.

@@ -166,6 +166,7 @@ def run_forgotten_history(scenario):
     start = scenario.keylane.start_cluster(*arguments, checks_exit_code=False)
     log_event(f"exit_code={start.returncode}: {start.stderr[-600:]}")
     assert not read_results(scenario.directory / "output"), "the job has started without a partition of its history"
+    assert "an offset of 0 omits" in start.stderr, "the job was not refused"
 
 
 CASES = {name[4:].replace("_", "-"): function for name, function in list(globals().items()) if name.startswith("run_") and function.__module__ == __name__}

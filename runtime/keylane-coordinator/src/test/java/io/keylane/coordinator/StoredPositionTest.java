@@ -77,6 +77,20 @@ final class StoredPositionTest {
     }
 
     @Test
+    void refusesForgottenPartitionOfHistoryUntilJobHasLivePositions() {
+        Consumer<ScriptedWorker> withholdStart = addLivePartition(4, PartitionOffset.UNDECLARED_END_OFFSET);
+        assertThat(startVersion(withholdStart).refusal).contains("history of source='%s' lack".formatted(SOURCE));
+        assertThat(startVersion(worker -> {}).refusal).isNull();
+        assertThat(startVersion(withholdStart).refusal).contains("history of source='%s' lack".formatted(SOURCE));
+        assertThat(startVersion(addLivePartition(4, 0)).refusal).isNull();
+
+        ScriptedWorker restarted =
+                startVersion(withholdStart.andThen(addLivePartition(5, PartitionOffset.UNDECLARED_END_OFFSET)));
+
+        assertThat(restarted.refusal).isNull();
+    }
+
+    @Test
     void refusesNewVersionThatForgetsEndedPartition() {
         startVersion(worker -> worker.hasInputEnded = true);
         cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 5000);
@@ -279,6 +293,13 @@ final class StoredPositionTest {
                         worker.startPositions.stream(),
                         Stream.of(new SourcePosition(
                                 SOURCE, 4, worker.startPositions.get(0).identity(), 0, Long.MIN_VALUE)))
+                .toList();
+    }
+
+    private static Consumer<ScriptedWorker> addLivePartition(int partition, long offset) {
+        return worker -> worker.startPositions = Stream.concat(
+                        worker.startPositions.stream(),
+                        Stream.of(new SourcePosition(SOURCE, partition, "live", offset, Long.MIN_VALUE)))
                 .toList();
     }
 

@@ -65,7 +65,22 @@ public final class PositionPlanner {
                 }
             }
         }
+        for (SourcePosition start : worker.startPositions()) {
+            // A HybridSource omits such a partition of its history, and withholds the start offsets of the later ones.
+            if (start.offset() == PartitionOffset.UNDECLARED_END_OFFSET && (job == null || !hasInput(job, start))) {
+                return "The end offsets of the history of source='%s' lack a partition, which the worker's log names; an offset of 0 omits one"
+                        .formatted(start.source());
+            }
+        }
         return null;
+    }
+
+    /** Returns whether {@code job} has a position for the partition of {@code start}, or for another one with its identity. */
+    private static boolean hasInput(JobRecord job, SourcePosition start) {
+        return job.recoveryPoint().positions().stream()
+                .anyMatch(position -> position.source().equals(start.source())
+                        && (position.partition() == start.partition()
+                                || position.identity().equals(start.identity())));
     }
 
     /**
