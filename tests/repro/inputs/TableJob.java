@@ -1,5 +1,6 @@
 import io.keylane.api.*;
 import io.keylane.api.broadcast.*;
+import io.keylane.api.connector.*;
 import io.keylane.api.function.*;
 import io.keylane.api.serialization.*;
 import io.keylane.api.state.*;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 
 /**
  * Reads a key of the table "rules" at each input record's append time, and writes "OFFSET;RULE_KEY;TIME;VALUE". Arguments: the bootstrap servers, and
- * optionally "json-keys", or "end-offsets=OFFSET,OFFSET,..." for a table of a bounded source.
+ * optionally "json-keys", or "end-offsets=OFFSET,OFFSET,..." for a table of a bounded source. "wrapped" before that hides its ranges and start offsets.
  */
 public final class TableJob implements Job {
     record Request(String card, long offset, long timeMillis) {}
@@ -36,7 +37,7 @@ public final class TableJob implements Job {
         KafkaCluster kafka = KafkaCluster.builder(arguments.get(0)).build();
         String option = arguments.get(arguments.size() - 1);
         RuleReader<?> ruleReader = option.startsWith("end-offsets=")
-                ? createBoundedReader(graph, kafka, option.split("=")[1].split(","))
+                ? createBoundedReader(graph, kafka, option.split("=")[1].split(","), arguments.contains("wrapped"))
                 : arguments.contains("json-keys")
                 ? createReader(graph, kafka, JsonFormat.forClass(RuleKey.class), card -> new RuleKey("bank", card))
                 : createReader(graph, kafka, Serializers.STRING, card -> card);
@@ -48,19 +49,39 @@ public final class TableJob implements Job {
     }
 
     /** The value of a rule is its key. */
-    private static RuleReader<String> createBoundedReader(JobGraph graph, KafkaCluster kafka, String[] offsets) {
+    private static RuleReader<String> createBoundedReader(JobGraph graph, KafkaCluster kafka, String[] offsets, boolean isWrapped) {
         Map<Integer, Long> endOffsets = new HashMap<>();
         for (String offset : offsets) {
             endOffsets.put(endOffsets.size(), Long.valueOf(offset));
         }
         var rules = KafkaSource.builder(kafka, "rules").endAtOffsets(endOffsets).build()
                 .decodeRecords(record -> new String(record.key(), StandardCharsets.UTF_8));
+        if (isWrapped) {
+            rules = new ZeroStartSource(rules);
+        }
         return new RuleReader<>(graph.broadcast("rules", BroadcastSource.<String, String>fromBounded(rules, rule -> rule)), card -> card);
     }
 
     private static <K extends Comparable<? super K>> RuleReader<K> createReader(
             JobGraph graph, KafkaCluster kafka, Serializer<K> keyFormat, Function<String, K> createKey) {
         return new RuleReader<>(graph.broadcast("rules", KafkaBroadcastSource.create(kafka, "rules", keyFormat, Serializers.STRING)), createKey);
+    }
+
+    record ZeroStartSource(Source<String> source) implements Source<String> {
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return source.discoverPartitions().stream().map(found -> new PartitionOffset(found.partition(), found.identity(), 0)).toList();
+        }
+
+        @Override
+        public void setAlignment(ReaderAlignment alignment) {
+            source.setAlignment(alignment);
+        }
+
+        @Override
+        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            return source.openReader(partitions, wakeUp);
+        }
     }
 
     record RuleReader<K extends Comparable<? super K>>(BroadcastState<K, String> rules, Function<String, K> createKey)

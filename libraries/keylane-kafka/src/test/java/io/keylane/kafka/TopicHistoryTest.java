@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.HybridSource;
 import io.keylane.api.connector.MergeProgress;
@@ -10,6 +11,7 @@ import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Source;
 import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
 import io.keylane.protocol.AlignmentPlan;
+import io.keylane.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -93,6 +95,21 @@ class TopicHistoryTest extends BrokerFixture {
         try (var reader = new TestReader(outer, partitions.subList(0, 1))) {
             assertReadsHistory(reader);
         }
+    }
+
+    @Test
+    @KnownIssue("sources-3: the outer source takes the inner one's live partitions for its own")
+    void failsToReadWrappedHybridSourceAsHistory() {
+        var inner = HybridSource.create(HybridSource.createFinishedHistory(0), createHistory(), START_OFFSETS);
+        var outer = createHybrid(new DecodingSource<>(inner, record -> record));
+        List<PartitionOffset> starts = outer.discoverPartitions().subList(0, 1);
+
+        assertThatThrownBy(() -> {
+                    try (var reader = new TestReader(outer, starts)) {
+                        assertReadsHistory(reader);
+                    }
+                })
+                .hasMessageContaining("was recreated");
     }
 
     @Test

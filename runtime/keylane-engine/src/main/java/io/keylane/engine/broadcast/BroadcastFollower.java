@@ -281,6 +281,12 @@ final class BroadcastFollower<T> {
             return List.of(partitionCount);
         }
 
+        /** No coordinator checks the end offsets of a table. */
+        @Override
+        public boolean permitsUndeclaredEnd(int partition) {
+            return false;
+        }
+
         @Override
         public void reportAddedPartitions() {
             hasAddedPartitions = true;
