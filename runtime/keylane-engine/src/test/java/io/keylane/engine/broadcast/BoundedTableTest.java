@@ -135,7 +135,8 @@ class BoundedTableTest {
     }
 
     @Test
-    @KnownIssue("sources-1: no load can tell whether a removed record had a successor with its key below the end offset")
+    @KnownIssue(
+            "sources-1: no load can tell whether a removed record had a successor with its key below the end offset")
     void failsToLoadCompactedTopicWhoseTableIsStable() {
         var table = new BroadcastTable("rules", BroadcastSource.UNLIMITED_HISTORY);
         var applier = new UpdateApplier<>(createSource(0), table, 2, () -> 0, new SimpleMeterRegistry());
