@@ -28,7 +28,7 @@ Also `PrefixDeleteTest`, `LookupTest.marksResultAsFinalUnlessStagedSegmentClears
 `tests/repro/core/clear_exceeds_heap.py` clears 600 MB of keys with a heap of 512 MiB. It passed three times; release 0.4.0 reached attempt 17 in 120 s without passing the record.
 
 With a prefix delete forced for each `clear`, `random_faults.py` found no violation in 105,000 records and 13 attempts, and `TaskPropertyTest` passed 1,500 seeds of each variant except one.
-Seed 1475 with deferred timers also fails without this change: with a credit of one byte, it still makes progress after the test's 30 simulated minutes.
+Seed 1475 with deferred timers also fails without this change: [its slow simulated scans](../checks/clears.md) exceed the test's 30 simulated minutes.
 
 **Cost.** A node applies no other segment while it scans the collection. In that script, with three replicas on three cores, that took about 17 s, and output resumed after 27 to 45 s and one rollback for the burst; the rest was not traced.
 Each applied segment gets one more pass over its keys, which was not measured. A node of release 0.4.0 does not know this entry, and shares no protocol with this one.

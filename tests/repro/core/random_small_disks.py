@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 
-from loop_disk import LoopDisk, enter_mount_namespace, run_tool
+from loop_disk import enter_mount_namespace, move_to_disk
 from storage_harness import JVM_OPTIONS, KEYLANE_COMMAND, MEBIBYTE, SAMPLE_INTERVAL, OutputChecker, log_message, require_condition, run_test, wait_until
 
 FAULTS = ("outage", "empty", "partition", "starvation", "full")
@@ -28,21 +28,6 @@ def parse_options():
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--control", action="store_true", help="no faults and no commands")
     return parser.parse_args()
-
-
-def move_to_disk(cluster, name, size_mebibytes, reserved_percent):
-    disk = LoopDisk(cluster.root / f"{name}.img", cluster.root / f"disk-{name}", size_mebibytes)
-    cluster.disks.append(disk)
-    cluster.kill_node(name)
-    for path in (cluster.directory / name).iterdir():
-        shutil.move(path, disk.mount_point)
-    (cluster.directory / name).rmdir()
-    (cluster.directory / name).symlink_to(disk.mount_point)
-    disk.unmount_disk()
-    run_tool("tune2fs", "-m", reserved_percent, disk.image)
-    disk.mount_disk()
-    cluster.start_node(name)
-    return disk
 
 
 def run_command(cluster, command, key_group_count):
