@@ -10,7 +10,7 @@ That holds after an upgrade, whose TTL history expires an older late record at o
 
 **First attempt.** A build that marked all input up to the watermark of an export had no wrong result in that script. It was not kept, because it did not reach a cluster that is upgraded in place (`--in-place`).
 
-**Fix.** Such an import happened at no higher watermark than the present one, unless that release has [lowered it](predecessors-2-watermark-lowered-by-release.md), and the former TTL is unknown. So all input up to the operator's expiry watermark counts as missed (`MissedInputTracker.markUnrecordedExpiry`).
+**Fix.** Such an import happened at no higher watermark than the present one, unless that release has [lowered it](lowered-1-watermark-lowered-by-release.md), and the former TTL is unknown. So all input up to the operator's expiry watermark counts as missed (`MissedInputTracker.markUnrecordedExpiry`).
 The mark applies once, to a rolling state without `sources`, which only 0.4.0 has stored:
 
 | Data of 0.4.0 | What it says about an import | Marked |

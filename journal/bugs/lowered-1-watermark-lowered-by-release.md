@@ -16,3 +16,7 @@ It now expects "incomplete" for the results that 0.4.0 had not committed, and ch
 
 **Open (lowered-2).** A missing record may be later than the watermark at the upgrade. With `--immediate`, the first window is incomplete, but one that begins between the watermark and the last lost record is complete with 2 of 21 records.
 `ImportedRollingStateTest.failsToMarkInputAboveWatermarkThatEarlierReleaseHasLowered` is the expected failure.
+
+**A second model** found both independently (predecessors-2), with `rolling_export_from_release.py --in-place`. `--control --lower-minutes 30` had 716 wrong windows and `--connect-source` 602; both have none with the fix.
+`--lengthen-by import --lower-minutes 30` had 351 although its state was marked, which is lowered-2. A build that marked all input up to the wall clock had none, but none of its 13,328 results was complete,
+because the event times were years old, as in any replay. It was not kept. `ExportedRollingStatesTest.failsToMarkInputThatExpiredBeforeEarlierReleaseLoweredWatermark` is the expected failure for an export.

@@ -23,10 +23,14 @@ def run_test():
     parser.add_argument("--lengthen-by", choices=("upgrade", "import"), default="upgrade")
     parser.add_argument("--in-place", action="store_true", help="upgrades the cluster instead of importing its export")
     parser.add_argument("--lower-minutes", type=int, default=0, help="then lowers the watermark on that release, and repeats those minutes")
+    parser.add_argument("--connect-source", action="store_true", help="connects a second source instead of lengthening windows")
     parser.add_argument("--control", action="store_true")
     options = parser.parse_args()
     settings = ["job.key-groups=16", "worker.warm-up=0s", "checkpoint.interval=200ms"]
-    with ReleaseCluster("RollingJob", LONG_STATES if options.control else SHORT_STATES, workers=1, settings=settings) as cluster:
+    old_states, new_states = SHORT_STATES, LONG_STATES
+    if options.connect_source:
+        old_states, new_states = {"state-s0": "plain/a/1,40/30"}, {"state-s0": "plain/a,b/1,40/30"}
+    with ReleaseCluster("RollingJob", new_states if options.control else old_states, workers=1, settings=settings) as cluster:
         load = Load(cluster, options.seed)
 
         def process_events(count):
@@ -40,7 +44,7 @@ def run_test():
             cluster.run_checked(["cluster", "stop"])
             path.write_text(cluster.run_checked(["state", "export"]))
             shutil.rmtree(cluster.cluster_directory)
-            cluster.release, cluster.job_options = release, LONG_STATES
+            cluster.release, cluster.job_options = release, new_states
             cluster.start_cluster("--import", path)
 
         cluster.release = options.release
@@ -51,7 +55,7 @@ def run_test():
         if options.lengthen_by == "import":
             import_export(options.release)
         else:
-            cluster.upgrade_job(**LONG_STATES)
+            cluster.upgrade_job(**new_states)
         process_events(600)
         if options.lower_minutes:
             load.time -= options.lower_minutes * MINUTE_MILLIS

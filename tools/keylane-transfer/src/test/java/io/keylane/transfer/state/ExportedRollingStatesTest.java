@@ -112,7 +112,7 @@ class ExportedRollingStatesTest {
     }
 
     /** Records up to 700 had expired before that release lowered its watermarks to 500. */
-    @KnownIssue("predecessors-2: release 0.4.0 has not recorded the watermark that it has lowered.")
+    @KnownIssue("lowered-2: release 0.4.0 has not recorded the watermark that it has lowered.")
     @Test
     void failsToMarkInputThatExpiredBeforeEarlierReleaseLoweredWatermark() throws IOException {
         ObjectNode header = TestExports.exportHeader(
