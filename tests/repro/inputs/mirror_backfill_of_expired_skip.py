@@ -4,6 +4,7 @@
 The control lets nothing expire, so the backfill omits the record. Otherwise it must be suspended beside the live input.
 CASE=duplicate repeats the original's first retained record in both topics. CASE=partial gives the skipped record the timestamp of its predecessor,
 which only the mirror loses; nothing expires in the original.
+--lacks-later-record omits the original's oldest record from the mirror, as compaction can.
 """
 
 import json
@@ -43,7 +44,7 @@ def run_scenario(options, cleanup, directory):
     primary.kill_nodes()
 
     # The mirror's offsets are 3 higher.
-    send_events(mirror, range(-2, 11))
+    send_events(mirror, [sequence for sequence in range(-2, 11) if sequence != 6 or not options.lacks_later_record])
     is_truncated = CASE == "partial" and not options.control
     if is_truncated:
         mirror.run_tool("delete-records", "input", 0, 5)
@@ -64,4 +65,4 @@ def run_scenario(options, cleanup, directory):
 
 
 if __name__ == "__main__":
-    run_script(run_scenario, __doc__)
+    run_script(run_scenario, __doc__, lambda parser: parser.add_argument("--lacks-later-record", action="store_true"))

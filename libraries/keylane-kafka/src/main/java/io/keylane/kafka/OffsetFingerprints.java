@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ExpiredRecordException;
 import io.keylane.api.connector.RepeatedRecordsException;
 import io.keylane.api.connector.Source;
 import io.keylane.kafka.client.LogScanner;
@@ -105,10 +106,21 @@ final class OffsetFingerprints implements AutoCloseable {
         if (fingerprint.equals(Source.EXPIRED_FINGERPRINT) || fingerprint.equals(START)) {
             throw new ConnectorException("fingerprint='%s' identifies no record".formatted(fingerprint));
         }
+        long endOffset = getEndOffset(OffsetQuery.Target.LAST_STABLE);
         try {
-            return findRecords(fingerprint, getEndOffset(OffsetQuery.Target.LAST_STABLE)) - 1;
+            return findRecords(fingerprint, endOffset) - 1;
         } catch (AmbiguousFingerprintException exception) {
             return -1;
+        } catch (ConnectorException exception) {
+            long timestamp = Long.parseLong(fingerprint.split(":", 2)[0]);
+            long startOffset = getStartOffset();
+            seekOffset(startOffset);
+            ConsumerRecord<byte[], byte[]> first = readRecord(endOffset);
+            if (first == null || first.timestamp() > timestamp) {
+                throw new ExpiredRecordException("%s has no record up to timestamp=%s at its startOffset=%d"
+                        .formatted(partition, Instant.ofEpochMilli(timestamp), startOffset));
+            }
+            throw exception;
         }
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ExpiredRecordException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.RepeatedRecordsException;
 import io.keylane.api.connector.Source;
@@ -69,6 +71,22 @@ class OffsetFingerprintsTest extends BrokerFixture {
         broker.deleteRecords(new TopicPartition(topic, 0), endOffset);
         assertThatThrownBy(() -> source.findOffset(0, computeFingerprint(endOffset)))
                 .hasMessageContaining("had expired");
+    }
+
+    @Test
+    void reportsRecordAsExpiredOnlyIfMirrorBeginsAfterIt() throws Exception {
+        List<ProducerRecord<String, String>> records = Stream.of(0, 1, 2)
+                .map(millis -> new ProducerRecord<>(topic, 0, nowMillis + millis, "key", "value"))
+                .toList();
+        broker.produceRecords(records);
+        String fingerprint = computeFingerprint(2);
+        Source<String> mirror = createMirror(List.of(records.get(0), records.get(2)));
+
+        assertThatThrownBy(() -> mirror.findRecord(0, fingerprint)).isExactlyInstanceOf(ConnectorException.class);
+        for (long startOffset : List.of(1L, 2L)) {
+            broker.deleteRecords(new TopicPartition(topic + "mirror", 0), startOffset);
+            assertThatThrownBy(() -> mirror.findRecord(0, fingerprint)).isInstanceOf(ExpiredRecordException.class);
+        }
     }
 
     @Test

@@ -94,7 +94,8 @@ public interface Source<T> {
      * Returns the offset of the last record before the position of {@code fingerprint}. Unlike {@link #findOffset}, it need not examine
      * the later records. Returns -1 if {@code partition} may have that record, but {@code fingerprint} does not identify its offset.
      *
-     * @throws ConnectorException if {@code partition} lacks that record
+     * @throws ExpiredRecordException if {@code partition} begins after that record
+     * @throws ConnectorException if the search fails for another cause
      */
     default long findRecord(int partition, String fingerprint) {
         try {

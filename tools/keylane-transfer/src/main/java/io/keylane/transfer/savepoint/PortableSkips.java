@@ -2,6 +2,7 @@ package io.keylane.transfer.savepoint;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ExpiredRecordException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Source;
@@ -118,8 +119,8 @@ final class PortableSkips {
     }
 
     /**
-     * A passed skip without an unambiguous {@code fingerprint} keeps only an offset that follows its record. Omits and reports each skip whose record
-     * the copy lacks. {@code copies} maps each translated position to that in the copy.
+     * A passed skip that is not located keeps only an offset that follows its record. Omits and reports a pending one, and one whose
+     * record has expired in the copy. {@code copies} maps each translated position to that in the copy.
      */
     static List<SavedSkip> translateSkips(
             JobGraph graph, List<SavedSkip> skips, Map<SourcePosition, SourcePosition> copies) throws IOException {
@@ -141,6 +142,8 @@ final class PortableSkips {
         String fingerprint = skip.fingerprint();
         String laterFingerprint = skip.laterFingerprint();
         String cause = "the savepoint has no fingerprint for it";
+        boolean needsEndOffset = skip.offset() < saved.offset() && !NO_RECORD.equals(laterFingerprint);
+        long laterOffset = Long.MAX_VALUE;
         try {
             if (fingerprint != null) {
                 long offset = source.findRecord(skip.partition(), fingerprint);
@@ -148,20 +151,21 @@ final class PortableSkips {
                     return createSkip(skip, copy, offset, null);
                 }
                 cause = "its fingerprint is ambiguous in the mirror";
-            }
-            if (skip.offset() < saved.offset() && !NO_RECORD.equals(laterFingerprint)) {
-                long laterOffset =
-                        laterFingerprint == null ? -1 : source.findRecord(skip.partition(), laterFingerprint);
-                long endOffset = Math.min(
-                        laterOffset < 0 ? Long.MAX_VALUE : laterOffset + 1,
-                        findPassedOffset(graph, skip, copy, copies));
-                System.err.printf(
-                        "The skip of %s cannot be located in the mirror. A backfill must start that partition at offset=%d or later.%n",
-                        location, endOffset);
-                return createSkip(skip, copy, SkippedRecord.UNKNOWN_OFFSET, endOffset);
+            } else if (needsEndOffset && laterFingerprint != null) {
+                long offset = source.findRecord(skip.partition(), laterFingerprint);
+                laterOffset = offset < 0 ? Long.MAX_VALUE : offset + 1;
             }
         } catch (ConnectorException exception) {
             cause = String.valueOf(exception.getMessage());
+            // After any other failure, the copy may still have the record.
+            needsEndOffset &= !(exception instanceof ExpiredRecordException);
+        }
+        if (needsEndOffset) {
+            long endOffset = Math.min(laterOffset, findPassedOffset(graph, skip, copy, copies));
+            System.err.printf(
+                    "The skip of %s cannot be located in the mirror: %s. A backfill must start that partition at offset=%d or later.%n",
+                    location, cause, endOffset);
+            return createSkip(skip, copy, SkippedRecord.UNKNOWN_OFFSET, endOffset);
         }
         System.err.printf(
                 "The skip of %s ends: %s. If the mirror has that record, a source or backfill that reaches it applies it.%n",

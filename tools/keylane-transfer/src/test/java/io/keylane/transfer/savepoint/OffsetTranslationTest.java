@@ -1,10 +1,12 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ExpiredRecordException;
 import io.keylane.api.connector.HybridSource;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.OffsetRange;
@@ -22,6 +24,7 @@ import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -353,6 +356,36 @@ class OffsetTranslationTest {
                 .containsExactly(createUnlocatedRecord(111));
     }
 
+    @KnownIssue("lowered-4: a restore drops a pending skip without a fingerprint, and continues.")
+    @Test
+    void failsToKeepPendingSkipWithoutFingerprint() throws IOException {
+        SavepointManifest portable = createPlainManifest();
+        SavepointManifest manifest = portable.withInput(
+                portable.sourceOffsets(), catalog, List.of(createSkip("in", "a", 7)), source -> source);
+
+        SavepointManifest translated =
+                nameOffset(false, 105).translateManifest(manifest, createGraph(Map.of("in", createMirror("a", 1))));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(translated.listSkips()).hasSize(1));
+    }
+
+    /** The mirror has the skipped record, but the search fails for its fingerprint or for the {@code laterFingerprint}. */
+    @ParameterizedTest
+    @CsvSource({"-1, 103", "3, 104"})
+    void boundsPassedSkipUnlessRecordHasExpiredInMirror(long expiredOffset, long unidentifiedOffset) throws IOException {
+        skips = List.of(createSkip("in", "a", 2));
+        var original = new Topic("a", 1);
+        original.expiredOffset = expiredOffset;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 50));
+        Topic mirror = createMirror("a", 1);
+        mirror.unidentifiedOffset = unidentifiedOffset;
+
+        assertThat(translateSkips(manifest, Map.of("in", mirror))).containsExactly(createUnlocatedRecord(150));
+        mirror.expiredOffset = unidentifiedOffset;
+        assertThat(translateSkips(manifest, Map.of("in", mirror))).isEmpty();
+    }
+
     private static SkippedRecord createUnlocatedRecord(long endOffset) {
         return new SkippedRecord("in", 0, SkippedRecord.UNKNOWN_OFFSET, 1000, endOffset);
     }
@@ -452,6 +485,7 @@ class OffsetTranslationTest {
         boolean hasAmbiguousRecords;
         long expiredOffset = -1;
         long markerOffset = -2;
+        long unidentifiedOffset = -1;
         long endOffset = OffsetRange.NO_END;
         List<PartitionBoundary> boundaries = List.of();
 
@@ -495,7 +529,11 @@ class OffsetTranslationTest {
             }
             long offset =
                     Long.parseLong(fingerprint.substring(getPrefix(partition).length())) + offsetShift;
-            if (hasDuplicates) {
+            if (offsetShift > 0 && offset <= expiredOffset) {
+                throw new ExpiredRecordException("it begins after that record");
+            } else if (offset == unidentifiedOffset) {
+                throw new ConnectorException("it has that record twice, or compaction has removed it");
+            } else if (hasDuplicates) {
                 throw new RepeatedRecordsException("it repeats records", offset);
             }
             return offset;
