@@ -18,7 +18,7 @@ Each skipped record expires in the original at last, so a schedule then lost its
 (`mirror_drops_skip_of_expired_record.py`, cases `prune` and `restore,move`). Offsets cannot be counted back, because the original's markers and aborted records have expired too.
 The restore now keeps such a skip with an unknown offset and an `endOffset` that follows its record. A backfill that starts below that is suspended: its state stays incomplete, the live input continues, and `status` names the offset.
 A portable savepoint bisects for the first position that the original still identifies, to within 1% of the retained input, and later ones keep that fingerprint. Without one, the bound is the restored position. A running replay that has passed the record lowers it.
-If the mirror lacks that later record too, the skip ends, as it does if the mirror lacks an identified record. That assumes retention; a mirror that compaction has changed can still have the earlier record.
+If the mirror lacks that later record too, the skip ends, as it does if the mirror lacks an identified record. That assumed retention, which [lowered-3](lowered-3-mirror-drops-skip.md) now checks.
 
 | Rejected, and not built | Why |
 |---|---|

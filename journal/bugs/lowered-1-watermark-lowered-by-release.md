@@ -20,3 +20,7 @@ It now expects "incomplete" for the results that 0.4.0 had not committed, and ch
 **A second model** found both independently (predecessors-2), with `rolling_export_from_release.py --in-place`. `--control --lower-minutes 30` had 716 wrong windows and `--connect-source` 602; both have none with the fix.
 `--lengthen-by import --lower-minutes 30` had 351 although its state was marked, which is lowered-2. A build that marked all input up to the wall clock had none, but none of its 13,328 results was complete,
 because the event times were years old, as in any replay. It was not kept. `ExportedRollingStatesTest.failsToMarkInputThatExpiredBeforeEarlierReleaseLoweredWatermark` is the expected failure for an export.
+
+**Attempt.** A build marked all input up to the wall clock and the permitted lead at the first attempt. With `--immediate`, it had no wrong result. But the last window, which lacks nothing, stayed incomplete too:
+each job with past event times, such as a replay, would be incomplete until it reaches the time of its upgrade, and a bounded one for ever. That affects more jobs than the bug, so it was not kept.
+Untried: adding the out-of-orderness to the mark, or using the clock only if the watermark is near it. Each narrows the case, and neither closes it.

@@ -373,7 +373,8 @@ class OffsetTranslationTest {
     /** The mirror has the skipped record, but the search fails for its fingerprint or for the {@code laterFingerprint}. */
     @ParameterizedTest
     @CsvSource({"-1, 103", "3, 104"})
-    void boundsPassedSkipUnlessRecordHasExpiredInMirror(long expiredOffset, long unidentifiedOffset) throws IOException {
+    void boundsPassedSkipUnlessRecordHasExpiredInMirror(long expiredOffset, long unidentifiedOffset)
+            throws IOException {
         skips = List.of(createSkip("in", "a", 2));
         var original = new Topic("a", 1);
         original.expiredOffset = expiredOffset;
