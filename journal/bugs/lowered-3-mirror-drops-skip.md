@@ -4,7 +4,7 @@
 
 **Steps.** `tests/repro/inputs/mirror_backfill_of_expired_skip.py --lacks-later-record`: the mirror has the skipped record, but not the later one that bounds it. A backfill counted 10 records instead of 9, in both runs.
 
-**Cause.** Each failed search counted as proof that the mirror had lost the skipped record. A search also fails after compaction, for a duplicate, and on a Kafka error.
+**Cause.** Each failed search counted as proof that the mirror had lost the skipped record. A search also fails after compaction, and on a Kafka error. Duplicates were fixed at the same time, as predecessors-1.
 
 **Fix.** A passed skip ends only on `ExpiredRecordException`, which a topic throws if it is empty or begins with a later timestamp. After any other failure, the skip keeps an `endOffset`, and a backfill from before it is suspended.
 

@@ -117,8 +117,8 @@ final class OffsetFingerprints implements AutoCloseable {
             seekOffset(startOffset);
             ConsumerRecord<byte[], byte[]> first = readRecord(endOffset);
             if (first == null || first.timestamp() > timestamp) {
-                throw new ExpiredRecordException("%s has no record up to timestamp=%s at its startOffset=%d"
-                        .formatted(partition, Instant.ofEpochMilli(timestamp), startOffset));
+                throw new ExpiredRecordException(
+                        "%s. It begins after them, at offset=%d".formatted(exception.getMessage(), startOffset));
             }
             throw exception;
         }
