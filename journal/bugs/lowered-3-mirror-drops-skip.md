@@ -12,6 +12,12 @@
 
 **Cost.** The API has one more exception. After a failed search, a backfill from before the restored position is suspended, also if compaction has removed the skipped record, or an application's own source reports an expired one with a plain `ConnectorException`.
 
-**Open (lowered-4).** A skip that the job has yet to pass is still named and dropped if the savepoint has no fingerprint for it, or the search fails, as in a lagging mirror.
-A record that still fails stops the job again, and can be skipped at its new offset. Any other is applied. `OffsetTranslationTest.failsToKeepPendingSkipWithoutFingerprint` is the expected failure; no real process has run it.
-No fix was built, for lack of time. One is left to try: refuse that restore until the operator names the record's offset in the mirror or confirms the drop. A refusal without such an option would block a region's recovery.
+## lowered-4: a skip that the job has yet to pass
+
+**Symptom.** The restore named and dropped it if the savepoint had no fingerprint for it, or the search failed, as in a lagging mirror. In `tests/repro/inputs/mirror_drops_pending_skip.py`, the job then published 7 results instead of 6.
+
+**Fix.** Nothing identifies that record, so the restore is refused before it changes anything. `--drop-skips` confirms the drop, because a plain refusal would block a region's recovery. `--portable` reports such a skip with exit code 1.
+
+**Tests.** The script fails without the fix, and its control passes. `OffsetTranslationTest.refusesPendingSkipWithoutFingerprint`, `refusesPendingSkipThatMirrorLacks` and `reportsPendingSkipThatInputDoesNotIdentify` fail if no skip counts as pending.
+
+**Cost.** One more option. While a skip names an offset beyond the topic's end, each portable savepoint exits with 1.

@@ -27,6 +27,11 @@ final class OffsetTranslationOptions {
                     "Accepts that a mirror's added partitions are merged by timestamps, even if the addition was planned.")
     boolean mergesPartitions;
 
+    @Option(
+            names = "--drop-skips",
+            description = "Ends each skip that the job has yet to pass, if its record is not found in the mirror.")
+    boolean dropsSkips;
+
     boolean isPresent() {
         return usesFingerprints || offsetsFile != null;
     }
@@ -35,6 +40,7 @@ final class OffsetTranslationOptions {
         return new OffsetTranslation(
                 usesFingerprints,
                 offsetsFile == null ? List.of() : OffsetTranslation.readOffsets(offsetsFile),
-                mergesPartitions);
+                mergesPartitions,
+                dropsSkips);
     }
 }

@@ -71,7 +71,7 @@ final class ManifestTranslator {
                         .map(position -> translatedPositions.getOrDefault(position, position))
                         .toList(),
                 catalog,
-                PortableSkips.translateSkips(graph, manifest.listSkips(), translatedPositions),
+                PortableSkips.translateSkips(graph, manifest.listSkips(), translatedPositions, options.dropsSkips()),
                 this::getSourceName);
     }
 

@@ -21,9 +21,10 @@ import java.util.List;
  * @param usesFingerprints whether to search the copy for the savepoint's {@link OffsetFingerprint}s
  * @param explicitOffsets replace that search, and must not contradict a fingerprint
  * @param mergesPartitions whether the operator accepts a merge where the copy may lack the boundary of a planned addition
+ * @param dropsSkips whether the operator accepts the end of each pending skip whose record is not found in the copy
  */
 public record OffsetTranslation(
-        boolean usesFingerprints, List<SourcePosition> explicitOffsets, boolean mergesPartitions) {
+        boolean usesFingerprints, List<SourcePosition> explicitOffsets, boolean mergesPartitions, boolean dropsSkips) {
     /** Reads a file in the format of {@link #formatOffsets}. */
     public static List<SourcePosition> readOffsets(Path file) throws IOException {
         try {

@@ -82,6 +82,12 @@ public final class PortableOffsets {
                         + "--source-offsets: all records that the job has read in partitions=%s have expired"
                                 .formatted(expired));
             }
+            manifest.listSkips().stream()
+                    .filter(skip -> skip.fingerprint() == null
+                            && saved.positions().stream().anyMatch(position -> PortableSkips.isPending(skip, position)))
+                    .forEach(skip -> failures.add(prefix
+                            + "--drop-skips: the job has yet to pass the skip of %s, and the input does not identify that record"
+                                    .formatted(skip.toRecord().describeLocation())));
             try {
                 if (saved.findCountWithoutBoundary(source.listPartitions().size(), List.of()) != null
                         && source.discoverKeyMovement() != KeyMovement.NEVER) {

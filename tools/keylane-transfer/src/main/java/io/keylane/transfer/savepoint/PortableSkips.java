@@ -6,6 +6,7 @@ import io.keylane.api.connector.ExpiredRecordException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Source;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.transfer.session.Futures;
@@ -119,15 +120,16 @@ final class PortableSkips {
     }
 
     /**
-     * A passed skip that is not located keeps only an offset that follows its record. Omits and reports a pending one, and one whose
-     * record has expired in the copy. {@code copies} maps each translated position to that in the copy.
+     * A passed skip that is not located keeps only an offset that follows its record. A pending one needs {@code dropsSkips}, and
+     * ends like one whose record has expired in the copy. {@code copies} maps each translated position to that in the copy.
      */
     static List<SavedSkip> translateSkips(
-            JobGraph graph, List<SavedSkip> skips, Map<SourcePosition, SourcePosition> copies) throws IOException {
+            JobGraph graph, List<SavedSkip> skips, Map<SourcePosition, SourcePosition> copies, boolean dropsSkips)
+            throws IOException {
         return mapSkips(skips, skip -> {
             for (SourcePosition saved : copies.keySet()) {
                 if (skip.toRecord().isInPartition(saved)) {
-                    return translateSkip(graph, skip, saved, copies);
+                    return translateSkip(graph, skip, saved, copies, dropsSkips);
                 }
             }
             return skip;
@@ -135,7 +137,11 @@ final class PortableSkips {
     }
 
     private static @Nullable SavedSkip translateSkip(
-            JobGraph graph, SavedSkip skip, SourcePosition saved, Map<SourcePosition, SourcePosition> copies) {
+            JobGraph graph,
+            SavedSkip skip,
+            SourcePosition saved,
+            Map<SourcePosition, SourcePosition> copies,
+            boolean dropsSkips) {
         SourcePosition copy = Objects.requireNonNull(copies.get(saved));
         Source<?> source = Objects.requireNonNull(SavedSource.findSource(graph, copy.source()));
         String location = skip.toRecord().describeLocation();
@@ -167,10 +173,24 @@ final class PortableSkips {
                     location, cause, endOffset);
             return createSkip(skip, copy, SkippedRecord.UNKNOWN_OFFSET, endOffset);
         }
+        if (isPending(skip, saved) && !dropsSkips) {
+            throw new StartupException(
+                    ("The job has yet to pass the skip of %s, which cannot be located in the mirror: %s."
+                                    + " Wait for a mirror that is behind. Or pass --drop-skips, and skip the record at its offset in the mirror before the workers start")
+                            .formatted(location, cause));
+        }
         System.err.printf(
                 "The skip of %s ends: %s. If the mirror has that record, a source or backfill that reaches it applies it.%n",
                 location, cause);
         return null;
+    }
+
+    /** Returns whether the source at {@code position} may still reach the record of {@code skip}. */
+    static boolean isPending(SavedSkip skip, SourcePosition position) {
+        return skip.toRecord().isInPartition(position)
+                && !position.hasEnded()
+                && skip.offset() >= position.offset()
+                && !NO_RECORD.equals(skip.laterFingerprint());
     }
 
     /** Returns the lowest offset in the copy at which the live source or one of its running replays has passed the record. */

@@ -1,7 +1,6 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.JobGraph;
@@ -24,7 +23,6 @@ import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
-import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each mirror has its records at offsets that are 100 higher. */
 class OffsetTranslationTest {
-    private static final OffsetTranslation BY_FINGERPRINT = new OffsetTranslation(true, List.of(), false);
+    private static final OffsetTranslation BY_FINGERPRINT = new OffsetTranslation(true, List.of(), false, false);
+    private static final OffsetTranslation DROPPING_SKIPS = new OffsetTranslation(true, List.of(), false, true);
     private static final long ENDED = Timer.END_OF_INPUT_MILLIS;
 
     private StateCatalog catalog = StateCatalog.EMPTY;
@@ -134,7 +133,7 @@ class OffsetTranslationTest {
         Map<String, Source<?>> sources = Map.of("in", mirror);
 
         assertRefused(BY_FINGERPRINT, manifest, sources, "addition to partitionCount=1");
-        assertThat(translateOffsets(new OffsetTranslation(true, List.of(), true), manifest, sources))
+        assertThat(translateOffsets(new OffsetTranslation(true, List.of(), true, false), manifest, sources))
                 .containsExactly(105L);
         mirror.boundaries = List.of(new PartitionBoundary(List.of(108L), 2));
         assertRefused(BY_FINGERPRINT, manifest, sources, "addition to partitionCount=2");
@@ -325,7 +324,12 @@ class OffsetTranslationTest {
         Topic mirror = createMirror("a", 1);
         mirror.hasAmbiguousRecords = true;
 
-        assertThat(translateSkips(manifest, Map.of("in", mirror))).containsExactly(createUnlocatedRecord(150));
+        assertRefused(BY_FINGERPRINT, manifest, Map.of("in", mirror), "offset=60");
+        assertThat(DROPPING_SKIPS
+                        .translateManifest(manifest, createGraph(Map.of("in", mirror)))
+                        .listSkips())
+                .map(SavedSkip::toRecord)
+                .containsExactly(createUnlocatedRecord(150));
     }
 
     @Test
@@ -356,18 +360,42 @@ class OffsetTranslationTest {
                 .containsExactly(createUnlocatedRecord(111));
     }
 
-    @KnownIssue("lowered-4: a restore drops a pending skip without a fingerprint, and continues.")
     @Test
-    void failsToKeepPendingSkipWithoutFingerprint() throws IOException {
+    void refusesPendingSkipWithoutFingerprint() throws IOException {
         SavepointManifest portable = createPlainManifest();
         SavepointManifest manifest = portable.withInput(
-                portable.sourceOffsets(), catalog, List.of(createSkip("in", "a", 7)), source -> source);
+                portable.sourceOffsets(), catalog, List.of(createSkip("in", "a", 5)), source -> source);
+        Map<String, Source<?>> mirror = Map.of("in", createMirror("a", 1));
 
-        SavepointManifest translated =
-                nameOffset(false, 105).translateManifest(manifest, createGraph(Map.of("in", createMirror("a", 1))));
+        assertRefused(nameOffset(false, 105), manifest, mirror, "--drop-skips");
+    }
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(translated.listSkips()).hasSize(1));
+    @Test
+    void reportsPendingSkipThatInputDoesNotIdentify() throws IOException {
+        var original = new Topic("a", 1);
+        SavepointManifest portable = createPlainManifest();
+        SavedSkip identified = createSkip("in", "a", 7).withFingerprints("fingerprint", null);
+        SavepointManifest manifest = portable.withInput(
+                portable.sourceOffsets(),
+                catalog,
+                List.of(createSkip("in", "a", 2), identified, createSkip("in", "a", 9)),
+                source -> source);
+
+        assertThat(listFailures(original, manifest)).singleElement().asString().contains("--drop-skips", "offset=9");
+    }
+
+    @Test
+    void refusesPendingSkipThatMirrorLacks() throws IOException {
+        skips = List.of(createSkip("in", "a", 7));
+        SavepointManifest manifest = createPlainManifest();
+        Topic mirror = createMirror("a", 1);
+        mirror.unidentifiedOffset = 108;
+
+        assertRefused(BY_FINGERPRINT, manifest, Map.of("in", mirror), "--drop-skips");
+        assertThat(DROPPING_SKIPS
+                        .translateManifest(manifest, createGraph(Map.of("in", mirror)))
+                        .listSkips())
+                .isEmpty();
     }
 
     /** The mirror has the skipped record, but the search fails for its fingerprint or for the {@code laterFingerprint}. */
@@ -421,7 +449,7 @@ class OffsetTranslationTest {
     }
 
     private static OffsetTranslation nameOffset(boolean usesFingerprints, long offset) {
-        return new OffsetTranslation(usesFingerprints, List.of(createPosition("in", 0, "", offset)), false);
+        return new OffsetTranslation(usesFingerprints, List.of(createPosition("in", 0, "", offset)), false, false);
     }
 
     private static void assertRefused(
