@@ -372,14 +372,10 @@ class OffsetTranslationTest {
 
     @Test
     void reportsPendingSkipThatInputDoesNotIdentify() throws IOException {
+        skips = List.of(createSkip("in", "a", 2), createSkip("in", "a", 7), createSkip("in", "a", 9));
         var original = new Topic("a", 1);
-        SavepointManifest portable = createPlainManifest();
-        SavedSkip identified = createSkip("in", "a", 7).withFingerprints("fingerprint", null);
-        SavepointManifest manifest = portable.withInput(
-                portable.sourceOffsets(),
-                catalog,
-                List.of(createSkip("in", "a", 2), identified, createSkip("in", "a", 9)),
-                source -> source);
+        original.highWatermark = 9;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 5));
 
         assertThat(listFailures(original, manifest)).singleElement().asString().contains("--drop-skips", "offset=9");
     }
@@ -515,6 +511,7 @@ class OffsetTranslationTest {
         long expiredOffset = -1;
         long markerOffset = -2;
         long unidentifiedOffset = -1;
+        long highWatermark = Long.MAX_VALUE;
         long endOffset = OffsetRange.NO_END;
         List<PartitionBoundary> boundaries = List.of();
 
@@ -544,6 +541,9 @@ class OffsetTranslationTest {
 
         @Override
         public Optional<String> computeFingerprint(PartitionOffset offset) {
+            if (offset.offset() > highWatermark) {
+                throw new ConnectorException("it ends before that offset");
+            }
             long recordEnd = offset.offset() == markerOffset + 1 ? markerOffset : offset.offset();
             return Optional.of(
                     offset.offset() <= expiredOffset
