@@ -52,10 +52,20 @@ final class PortableSkips {
         if (source == null || value == null) {
             return skip;
         }
-        // The fingerprint after an offset without a record identifies an earlier record.
-        return value.equals(findFingerprint(source, skip, skip.offset()))
-                ? skip.withFingerprints(null, NO_RECORD)
-                : skip.withFingerprints(value, null);
+        if (!value.equals(findFingerprint(source, skip, skip.offset()))) {
+            return skip.withFingerprints(value, null);
+        }
+        return identifiesEarlierRecord(source, skip, value) ? skip.withFingerprints(null, NO_RECORD) : skip;
+    }
+
+    /** The fingerprint after an offset without a record does. That of a record which equals its predecessor is ambiguous. */
+    private static boolean identifiesEarlierRecord(Source<?> source, SavedSkip skip, String fingerprint) {
+        try {
+            long offset = source.findRecord(skip.partition(), fingerprint);
+            return offset >= 0 && offset < skip.offset();
+        } catch (ConnectorException exception) {
+            return false;
+        }
     }
 
     /** Bisects for the first position after the record that the input still identifies. */

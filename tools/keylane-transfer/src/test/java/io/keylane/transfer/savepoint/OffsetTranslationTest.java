@@ -380,6 +380,25 @@ class OffsetTranslationTest {
         assertThat(listFailures(original, manifest)).singleElement().asString().contains("--drop-skips", "offset=9");
     }
 
+    /** The record at {@code offset} equals its predecessor, so the fingerprints before and after it are equal, as at a marker. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 7})
+    void keepsSkipOfRecordThatEqualsItsPredecessor(long offset) throws IOException {
+        skips = List.of(createSkip("in", "a", offset));
+        var original = new Topic("a", 1);
+        original.markerOffset = offset;
+        original.hasAmbiguousRecords = true;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 5));
+        Topic mirror = createMirror("a", 1);
+        mirror.hasAmbiguousRecords = true;
+
+        if (offset < 5) {
+            assertThat(translateSkips(manifest, Map.of("in", mirror))).containsExactly(createUnlocatedRecord(105));
+        } else {
+            assertRefused(BY_FINGERPRINT, manifest, Map.of("in", mirror), "--drop-skips");
+        }
+    }
+
     @Test
     void refusesPendingSkipThatMirrorLacks() throws IOException {
         skips = List.of(createSkip("in", "a", 7));
