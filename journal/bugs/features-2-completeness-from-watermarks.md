@@ -46,3 +46,5 @@ A second model checked both arguments. The first holds. The second does not: the
 That case became [rolling-1](rolling-1-export-before-window-filled.md), and is fixed.
 
 For the input of 0.4.0, which stored no read times, the estimate from watermarks remains.
+
+The fix of [copies-1](copies-1-rolling-state-imported-by-release.md) has since replaced the bound by the exported TTL, and its two tests, with `ExportedRollingStatesTest.marksAllInputOfStateThatEarlierReleaseHasStored`.

@@ -29,6 +29,8 @@ It cuts two of four nodes, and leaves two replicas of shard 0 connected. A first
 | With the fix | 0 | 78 | 82 |
 | With the fix, `--control` | 0 | 0 | 160 |
 
+A second reader confirmed that the finder's trigger of gateway-11 cannot occur, since no commit is announced with one replica of shard 0, and that the replacement is as strict.
+
 **Cost.** Availability: if the coordinators fail during a checkpoint, its keys get 503 until a leader returns. So do all keys with an expiring entry, and thus all rolling state, because only the coordinators have that checkpoint's watermark.
 A gateway that reaches only the leader reads two replicas. Each coordinator sends each gateway 10 small messages per second.
 

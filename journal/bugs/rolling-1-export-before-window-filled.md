@@ -23,3 +23,5 @@ can call them complete. The test still compares every line, and now expects "inc
 A second model confirmed that, but found that a backfill that stays incomplete for ever would pass. The test now also checks that state's missed times in a final export.
 
 **Cost.** After an import of 0.4.0, a job that is younger than its window, or has few keys and no nodes, is incomplete until the window has passed its earliest entry. An export with fewer lines is read twice.
+
+The fix of [copies-1](copies-1-rolling-state-imported-by-release.md) has since replaced the bound by the exported TTL, and its two tests, with `ExportedRollingStatesTest.marksAllInputOfStateThatEarlierReleaseHasStored`.

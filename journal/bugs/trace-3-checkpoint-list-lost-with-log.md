@@ -13,4 +13,4 @@
 
 A complete fix needs a separate backup of the outcomes that no commit waits for, in a new format.
 
-**Test.** `CoordinatorLossScenarioTest.failsToListEarlierCheckpointsAfterLossOfLog` is the expected failure.
+**Test.** The expected failure of 0.4.0 is now `CoordinatorLossScenarioTest.listsEarlierCheckpointsAfterLossOfLog`.

@@ -1,8 +1,8 @@
 # State of the fixes after 0.4.0
 
 Models' independent tests of 0.4.0 left scripts for 139 bugs. Each has a fix. The README's known issues list the remainders, and all other open bugs.
-Remainders for which no fix exists are [assumptions](../../docs/reference/guarantees.md#assumptions): broadcast-11, broadcast-12, listed-3, listed-5, listed-13, listed-17, known-15, rules-4, and erasure-7 without a portable savepoint.
-A second model read each proof, and rejected five others. A [later reader](fixes3.md) confirmed that of edges-1, and rejected that of known-17.
+Remainders for which no fix exists are [assumptions](../../docs/reference/guarantees.md#assumptions): broadcast-11, broadcast-12, listed-3, listed-5, listed-13, listed-17, known-15, rules-4 and edges-1.
+A second model read each proof, and rejected six others.
 
 ## Further finds
 
@@ -13,25 +13,41 @@ A second model read each proof, and rejected five others. A [later reader](fixes
 | `9098e712` | [state](state.md), [rules](rules.md), [recovery](recovery.md) | 3 losses, 4 wrong answers, 5 stops or stalls, 1 other | Part of state-2; rules-4 is an assumption |
 | Their fixes | [tables](tables.md), [uploads](uploads.md), [replay](replay.md), [ports](ports.md) | 2 losses, 3 wrong answers, 5 other | |
 | `077dc676` | [history2](history2.md), [clients2](clients2.md), [operator2](operator2.md) | 3 wrong answers, 2 leaks, 3 stalls, 2 other | Part of operator2-3 |
-| Their fixes, and those of known issues | [copies](copies.md), [erasures](erasures.md), [bursts](bursts.md), [disks2](disks2.md) | 1 loss, 2 wrong answers, 3 stops, 4 other | copies-1, copies-2, erasures-3 |
+| Their fixes, and those of known issues | [copies](copies.md), [erasures](erasures.md), [bursts](bursts.md), [disks2](disks2.md) | 1 loss, 2 wrong answers, 3 stops, 4 other | copies-2, erasures-3 |
+| `91e2fa91` | [history3](history3.md), [clients3](clients3.md), [operator3](operator3.md), [fixes3](fixes3.md) | 2 losses, 5 wrong answers, 1 leak, 5 stops, 3 other | |
+| Their fixes, and those of known issues | [skips](skips.md), [sources](sources.md), [logs](logs.md), [predecessors](predecessors.md), [lowered](lowered.md), [clears](clears.md) | 8 wrong answers, 5 stops, 3 other | skips-2, lowered-2, sources-1 to -3, logs-3 |
+| Their fixes, and eight earlier ones | [last](last.md), [losses](losses.md), [leaks](leaks.md) | 1 wrong answer | |
 
-Twelve of the 23 in the middle rows came from earlier fixes, and eight of the last 20. The authors of the latest fixes, CI and the chaos runs found ten more:
-verdict-1 (partly open), verdict-2, dashboard-13 and -14, two wrong rates, lookups-3, and chaos-1 to -3.
+The authors of fixes, CI and the chaos runs found eleven more: verdict-1 and -2, dashboard-13 and -14, two wrong rates, lookups-3, chaos-1 to -3, and copies-3.
+**The finds have not ended.** Fixes caused 12 of the last 34, and several others were gaps in a fix. All recent losses and wrong answers needed a lost coordinator log, a mirror, a bounded or wrapped source,
+a shadow job, elastic checkpoints or data of 0.4.0. The recorded histories lost no data and repeated no output.
 
 ## Long checks
 
-None ran on the last commit, and all but three chaos cases shared the machine, so time limits were not judged.
+The product code after `cb6d435a` differs only in how a portable savepoint and a restore on a mirror treat skips. All checks but the benchmark shared the machine at a load average of 60 to 260, so time limits were not judged.
 
 | Check | Code | Result |
 |---|---|---|
-| The scripts for the bugs of 0.4.0, and of security | `31d85306` | 183 of 185 pass. gateway-11 can no longer trigger its fault, and [its replacement](../bugs/gateway-2-stale-lookups.md) passes. listed-8 misses its moment, on 0.4.0 too, so only a simulation shows that fix. |
-| Their controls | `31d85306` | All 185 pass. |
-| The scripts for earlier bugs | `2f670cdf` | 150 of 152 pass. power-7 is incomplete, as on 0.4.0. **coordinator-2 failed** at a load average of 290: its job of 24,000 files had not ended after 65 s. It passes on `31d85306` at a load of about 100. Load is the likely cause, which was not proved. |
-| Chaos: two soaks, the cases and the broker faults | [Three builds](long-checks-chaos.md) | No violation by the product. 31 aligned and 34 elastic cases of 41 have a verdict; `killed_worker` misses its limit alone too. |
-| Simulation: half aligned, the rest elastic or extended, with nine kinds of run | `077dc676`, `2f670cdf` | No failure in the first 28,500 seeds from 5,000,000, and in the first 20,000 from 5,100,000 |
-| The power-loss soak | [history2](history2.md) | Passes before and after the store's fixes |
-| Data of all four releases; the demo, tutorial and examples | `077dc676` | [Pass](operator2.md) |
+| The scripts for the bugs of 0.4.0, and of security | `cb6d435a` | 182 of 185 pass, and three are incomplete; see below. |
+| The scripts for earlier bugs | `b61756e5` | 150 of 152 pass. power-7 is incomplete, as on 0.4.0; for upgrade-5, see below. Their controls have not run. |
+| The five scripts of the races repair-1 and features-3 | `b61756e5` | Each passes five times in a row on cores where 0.4.0 fails it. |
+| `keylane demo`, and `keylane chaos` with seed 74347338 | `d52d87aa` | Pass |
+| An elastic soak of 30 minutes, with local recovery and TLS | `cb6d435a` | No violation: seed 480102, 169 faults, 9,000,008 records, 93 exports |
+| An aligned soak, the chaos cases and the broker faults | [Earlier builds](long-checks-chaos.md) | No violation by the product. Several cases miss a time limit, `killed_worker` also alone. |
+| Simulation: half aligned, the rest elastic or extended | `077dc676`, `2f670cdf`, `332d7792` | No failure in 28,500 seeds from 5,000,000, 25,000 from 5,100,000, and 9,000 from 6,000,000 |
+| The power-loss soak | [history2](history2.md) | Passes before and after the store's fixes of that time |
+| Data of all four releases, and the tutorial | `cb6d435a` | Pass in CI. The examples last ran on [`077dc676`](operator2.md). |
 | One hour of load | `077dc676` | Verified output, one attempt, and no growth of disk or latency; see below |
+| The main job against 0.4.0 | `b61756e5` | [No cost shows.](../costs-after-0.4.md) |
+
+| Incomplete script | What is known |
+|---|---|
+| gateway-11 | Its trigger can no longer occur. [Its replacement](../bugs/gateway-2-stale-lookups.md) fails on 0.4.0, and passes on `d52d87aa`. |
+| listed-8 | It got no status for 5 s, and usually misses its moment, on 0.4.0 too. [A narrower replacement](../bugs/listed-8-unassigned-worker-resumes-job.md) fails on 0.4.0, and passes on `b61756e5`. |
+| security-3, `sink_exception_message.py` | Its job reported nothing for 150 s. CI had begun to use the same range of ports 30 s earlier, which is the likely cause, and not a proved one. It then passed 26 of 26 runs on other ports. |
+| upgrade-5 | `cluster upgrade` found no leader. The script passed once afterwards, which explains nothing. Load is a guess; the logs are gone. |
+
+On `2f670cdf`, coordinator-2 had failed once at a load average of 290, also without a proved cause. [A test's broker](../bugs/test-broker-exit.md) once ended for an unknown reason.
 
 The hour ran the fraud job at 6,000 events/s on two cores, with 200,000 cards, heaps of 1 GiB, and a retention that passed every 12 minutes.
 
@@ -46,29 +62,36 @@ endpoints-12's script passes without a failing writer; a copy with a lower quota
 
 ## Not done
 
-- **Fixes left to try for a loss or wrong answer:** known4-16 ([align each epoch with a record of several effects](bursts.md)), state-2 (intersecting quorums for the cluster's record), erasure-7 (two options in its entry),
-  verdict-1, and copies-1 (no rolling state of 0.4.0 is complete for one window).
-- **No independent tester has tried** the fixes of erasures-1 and -2, bursts-1, disks2-1 to -4, chaos-3, dashboard-13 and -14, the second fix of verdict-1, and the 503 of `5d9b35dd`. Each report names the fixes that it only read.
-- **Looser tests:** `LookupScenarioTest.hedgesAroundPausedReplica` lets 5 of 20 seeds take up to 150 ms. `ShardMoveTest` no longer loses two replicas of shard 0. `UnpublishedEpochTest` permits 4,520 epochs instead of 4,200.
-  Two lookup tests drop relayed notices. `ReleasedFeatureDataIT.importsExport` expects incomplete values since rolling-1.
-- **Leads from reading:** a shadow's erasure may reach the older savepoints of a job that 0.4.0 has imported. A last-resort joint move may have backup quorums without a common node.
-  A pattern `orders` may claim a deleted topic of `orders.eu` in a replay. `deposed_untuned_broker` had a gap of 5.6 s under load.
-- No new attempt: known-16, known-39, record-2, space-1, audit-3, endpoints-9, streams-leads, and topics-1 on another worker. known-14 has no test.
-- The races were not repeated on cores where 0.4.0 fails them.
+- **Open losses and wrong answers:** skips-2, state-2 and lowered-2. Each has an attempt in its entry.
+- **Two fixes cause a lesser bug, and were kept:** copies-2 (state-1's) and sources-1 (clients3-2's), which refuses a program that worked on 0.4.0.
+- **No fix was built** for those two, sources-2 and -3, logs-3, erasures-3, the rest of operator2-3, known-17 and known4-15. known-14 has no test.
+- **No independent run with other input:** last-1, logs-2 (no verdict), erasure-12 (no run reached the fix, nor need its script), gateway-1, payments-4, listed-7 and -16, broadcast-15 and -17, repair-2, overload-2 and -3, features-13 and -16,
+  and savepoints-10. chaos-2, dashboard-14 and verdict-2 were only read. Each report names further cases that it did not run.
+- **Missing tests:** the runbook's remedies against each kind of source and operator; space-1's rules for the log and the scrub; known4-17's shared budget; backfills that start between random erasures.
+  Only scripts cover predecessors-3 and the command's refusal of an elastic skip. The unit tests of storage-5, logs-2 and the shared test ports were not seen failing.
+- **Changed tests:** `UnpublishedEpochTest` permits 4,520 epochs instead of 4,200, by the rule of endpoints-9's fix. `ShardMoveTest` expects moves only once shard 0 has a quorum again.
+  `ReleasedFeatureDataIT` expects incomplete rolling values. Each has had a second reader.
+- **Leads:**
+  - A pending skip whose fingerprint has no count may move to an earlier, equal record of a lagging mirror (by the code).
+  - The bytes of unfinished TLS handshakes do not count toward the budget of unauthenticated clients (by the code).
+  - A new coordinator once failed to rename Ratis's `raft-meta.tmp` during a vote; see [losses](losses.md).
+  - `deposed_untuned_broker` had a gap of 5.6 s under load.
 
 ## Costs to reconsider
 
-The [main job](../costs-after-0.4.md) shows none at `2a5d76f7`, before commits waited for a second backup. Measured once each, on a shared machine:
+Measured once each, on a shared machine:
 
 - A pattern with an exclusion took 40 s instead of 12 s, and a join 77 s instead of 61 s.
+- A storage node applied no other segment for about 17 s while it expanded a `clear` of 600 MB.
 
 Not measured:
 
 - While the leader reaches only one replica of shard 0, the job publishes nothing, and savepoints fail (copies-2).
-- After the import of an export of 0.4.0, a young job's rolling values are incomplete for up to one window.
-- During the first pass of an elastic replay, all lookups get 503.
+- After a majority of the coordinators restarts, a dead replica of shard 0 delays the job by 30 s, and two dead storage nodes block all changes outside a running job.
+- Each rolling state of 0.4.0 is incomplete for one longest window after the upgrade.
+- Default lookups align an elastic job's checkpoints, and get 503 during the first pass of a replay.
+- A partly applied record of an elastic job stops it until the operator chooses a remedy.
 - For an S3 increment and each round of a schedule, the storage nodes read all the runs that it relies on.
 - A new job on a topic with a custom partitioner reads on one task for at least 5.5 minutes, unless it declares its former partition counts.
-- After a majority of the coordinators restarts, a dead replica of shard 0 delays the job by 30 s.
 - Without a leader, lookups get 503 for moving shards.
-- An erasure exits with 1 while a savepoint from the time of a backfill exists.
+- An erasure exits with 1 while a savepoint from the time of a backfill exists, or one that another job may need.

@@ -38,7 +38,16 @@ The build was `077dc676` with the changes of `1109aa1f` and `89682aa2`, or `b817
 
 **Stopped to free memory:** a first run of seed 470203, after a `killed_worker` of 2.6 s and 2.9 s at the return, and a first run of seed 470207, before its first case.
 
-**Not run:** `large_values`, `wiped_storage_node` and `divergent_replica`; in elastic mode also `flipped_bits`, `moves_beside_full_disk` and the untuned brokers.
+**Later runs,** on `649841c4`, with three workers at 2,000 payments/s on four cores of a busy machine. All kept P1 to P5.
+
+| Cases | Mode, seed | Missed |
+|---|---|---|
+| `wiped_storage_node`, `flipped_bits`, `divergent_replica` | Aligned, 480207 | `wiped_storage_node`: 726 ms |
+| | Elastic, 480208 | None |
+| `large_values` | Aligned, 480209 | None |
+| The three slow workers, `flapping_worker`, `equally_slow_workers`, `cpu_saturation` | Aligned, 480210 | The p99 of the two starved workers after 30 s: 401 and 275 ms |
+
+**Not run** in elastic mode: `large_values`, `moves_beside_full_disk` and the untuned brokers.
 
 ## Broker faults beside the cases
 
