@@ -51,6 +51,18 @@ final class RescaleTest {
     }
 
     @Test
+    void reportsConfiguredTasksOfWorkerThatMergesThem() {
+        ScriptedWorker worker = cluster.startWorker("worker-2");
+        worker.mergedTaskCount = 5;
+        cluster.runUntilState(JobState.RUNNING, 2);
+
+        assertThat(worker.assignment.workers().get(2).tasks()).hasSize(2);
+        assertThat(cluster.getStatus().workers())
+                .extracting(status -> status.taskCount())
+                .containsExactly(2, 2, 10);
+    }
+
+    @Test
     void startsAttemptWhenHandoverTimesOut() {
         workers.get(0).isAcknowledging = false;
         cluster.startWorker("worker-2");

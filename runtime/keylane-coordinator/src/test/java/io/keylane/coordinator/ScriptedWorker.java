@@ -48,6 +48,7 @@ final class ScriptedWorker implements MessageHandler {
     String destinationId = "destination";
     boolean hasSink = true;
     int taskCount = 2;
+    int mergedTaskCount = 1;
     List<StateSchema> schemas = List.of(createSchema("count", "long"));
     long firstPartitionOffsetsPerEpoch = 10;
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
@@ -146,7 +147,8 @@ final class ScriptedWorker implements MessageHandler {
                         .toList(),
                 broadcasts,
                 0,
-                releasedGraphFingerprint);
+                releasedGraphFingerprint,
+                taskCount * mergedTaskCount);
     }
 
     @Override

@@ -63,12 +63,12 @@ public final class WorkerConfiguration {
     public static final Setting<Integer> TASKS = new Setting<>(
             "worker.tasks",
             "auto",
-            "The number of tasks. With auto, three quarters of the available cores, and at most 24.",
+            "The number of tasks. Those of one thread run as one execution unit. With auto, three quarters of the available cores, and at most 24.",
             text -> parseCount(text).orElseGet(WorkerConfiguration::selectTaskCount));
     public static final Setting<Integer> THREADS = new Setting<>(
             "worker.threads",
             "auto",
-            "The most threads that run the tasks. With auto, the available cores. Set it to worker.tasks if the functions of the job block.",
+            "The most threads, and so execution units, that run the tasks. With auto, the available cores. Set it to worker.tasks if the functions of the job block.",
             text -> parseCount(text).orElseGet(Runtime.getRuntime()::availableProcessors));
     public static final Setting<Duration> WARM_UP = new Setting<>(
             "worker.warm-up",
@@ -78,16 +78,16 @@ public final class WorkerConfiguration {
     public static final Setting<Long> STATE_CACHE = new Setting<>(
             "worker.state-cache",
             "128MiB",
-            "The state cache, which is divided equally among the tasks.",
+            "The state cache, which is divided equally among the execution units.",
             SettingParsers.createByteSizeParser("64KiB", "1TiB"));
     public static final Setting<Long> PENDING_RECORD_BUFFER = createBufferSetting(
             "worker.pending-record-buffer",
             DEFAULT_LIMITS.pendingRecordBytes(),
-            "The most unfinished records of one task, above which its input pauses. A small heap lowers it. For fault tests.");
+            "The most unfinished records of one execution unit, above which its input pauses. A small heap lowers it. For fault tests.");
     public static final Setting<Long> EPOCH_BUFFER = createBufferSetting(
             "worker.epoch-buffer",
             DEFAULT_LIMITS.epochBytes(),
-            "The most writes and output of one task and epoch, above which the task pauses and requests a checkpoint. For fault tests.");
+            "The most writes and output of one execution unit and epoch, above which it pauses and requests a checkpoint. For fault tests.");
     public static final Setting<Long> OUTPUT_BUFFER = createBufferSetting(
             "worker.output-buffer",
             PublisherSettings.DEFAULT.maxUnpublishedBytes(),
@@ -188,6 +188,11 @@ public final class WorkerConfiguration {
         return Boolean.parseBoolean(settings.get(SHOW_EXCEPTION_MESSAGES.name()));
     }
 
+    /** The tasks of one thread run as one execution unit, whose batches are larger than theirs (journal/execution-units.md). */
+    static int countExecutionUnits(Configuration configuration) {
+        return Math.min(configuration.get(TASKS), configuration.get(THREADS));
+    }
+
     static WorkerSettings createWorkerSettings(Configuration configuration) {
         long cacheBytes = configuration.get(STATE_CACHE);
         int taskCount = configuration.get(TASKS);
@@ -195,21 +200,25 @@ public final class WorkerConfiguration {
             throw new StartupException("%s=%dB must leave at least %d bytes for each of %s=%d"
                     .formatted(STATE_CACHE.name(), cacheBytes, MIN_TASK_CACHE_BYTES, TASKS.name(), taskCount));
         }
+        int unitCount = countExecutionUnits(configuration);
+        double mergedTaskCount = (double) taskCount / unitCount;
         long heapBytes = Runtime.getRuntime().maxMemory();
         var taskLimits = new TaskLimits(
-                cacheBytes / taskCount,
-                Math.min(configuration.get(PENDING_RECORD_BUFFER), heapBytes / HEAP_BYTES_PER_PENDING_BYTE / taskCount),
+                cacheBytes / unitCount,
+                Math.min(configuration.get(PENDING_RECORD_BUFFER), heapBytes / HEAP_BYTES_PER_PENDING_BYTE / unitCount),
                 configuration.get(EPOCH_BUFFER),
                 DEFAULT_LIMITS.outputCreditBytes(),
-                configuration.get(TIMER_RATE),
+                (int) (configuration.get(TIMER_RATE) * mergedTaskCount),
                 configuration.get(BATCH_DELAY).toNanos(),
                 configuration.get(PREFETCH_WINDOW).toNanos(),
                 configuration.get(MAX_DRAIN_TIME).toNanos(),
-                configuration.get(PREFETCH));
+                configuration.get(PREFETCH),
+                mergedTaskCount);
+        int maxReadCount = (int)
+                Math.min(ClientSettings.MAX_READS_IN_FLIGHT, configuration.get(MAX_READS_IN_FLIGHT) * mergedTaskCount);
         return new WorkerSettings(
                         taskLimits,
-                        ClientSettings.DEFAULT.withReads(
-                                configuration.get(MAX_READS_IN_FLIGHT), configuration.get(HEDGING)),
+                        ClientSettings.DEFAULT.withReads(maxReadCount, configuration.get(HEDGING)),
                         ExchangeSettings.DEFAULT,
                         new PublisherSettings(
                                 PublisherSettings.DEFAULT.maxTransactionBytes(),

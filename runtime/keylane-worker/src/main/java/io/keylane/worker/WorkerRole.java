@@ -134,7 +134,7 @@ public final class WorkerRole implements NodeRole {
                 return PreparedJob.prepareJob(
                         job,
                         configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
-                        configuration.get(WorkerConfiguration.TASKS),
+                        WorkerConfiguration.countExecutionUnits(configuration),
                         postponedSources);
             } catch (ConnectorUnavailableException exception) {
                 LOG.warn("{}: {}", message, RedactedException.describeConnectorFailure(exception));

@@ -22,7 +22,7 @@ class WorkerRoleTest {
 
     @Test
     void buildsOneGraphPerTaskAndDiscoversPartitions() {
-        PreparedJob job = prepareJob(JOB, "worker.job-arguments=[\"input\"]", "worker.tasks=3");
+        PreparedJob job = prepareJob(JOB, "worker.job-arguments=[\"input\"]", "worker.tasks=3", "worker.threads=3");
 
         assertThat(job.graphs()).hasSize(3).doesNotHaveDuplicates();
         assertThat(job.startPositions())
@@ -88,11 +88,32 @@ class WorkerRoleTest {
 
     @Test
     void dividesStateCacheAmongTasks() {
-        WorkerSettings settings = WorkerConfiguration.createWorkerSettings(
-                createConfiguration("worker.state-cache=64MiB", "worker.tasks=4", "worker.hedging=false"));
+        WorkerSettings settings = WorkerConfiguration.createWorkerSettings(createConfiguration(
+                "worker.state-cache=64MiB", "worker.tasks=4", "worker.threads=8", "worker.hedging=false"));
 
         assertThat(settings.taskLimits().stateCacheBytes()).isEqualTo(16 << 20);
         assertThat(settings.client().isHedgingEnabled()).isFalse();
+    }
+
+    @Test
+    void mergesTasksOfOneThreadAndAddsUpTheirLimits() {
+        String[] assignments = {
+            JOB,
+            "worker.job-arguments=[\"input\"]",
+            "worker.state-cache=64MiB",
+            "worker.tasks=10",
+            "worker.threads=4",
+            "worker.timer-rate=1000",
+            "worker.max-reads-in-flight=100"
+        };
+
+        WorkerSettings settings = WorkerConfiguration.createWorkerSettings(createConfiguration(assignments));
+
+        assertThat(prepareJob(assignments).graphs()).hasSize(4);
+        assertThat(settings.taskLimits().mergedTaskCount()).isEqualTo(2.5);
+        assertThat(settings.taskLimits().stateCacheBytes()).isEqualTo(16 << 20);
+        assertThat(settings.taskLimits().timersPerSecond()).isEqualTo(2500);
+        assertThat(settings.client().maxReadsInFlight()).isEqualTo(250);
     }
 
     @Test

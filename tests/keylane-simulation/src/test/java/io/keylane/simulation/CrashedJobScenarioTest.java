@@ -79,7 +79,8 @@ class CrashedJobScenarioTest extends Scenario {
                 tool.sources(),
                 tool.broadcasts(),
                 tool.uptimeMillis(),
-                tool.graphFingerprint());
+                tool.graphFingerprint(),
+                tool.configuredTaskCount());
     }
 
     @Test

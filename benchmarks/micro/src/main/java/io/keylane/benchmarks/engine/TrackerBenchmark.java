@@ -77,7 +77,7 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final EffectBudget budget = new EffectBudget(Long.MAX_VALUE, 1);
     private final FunctionServices services = new FunctionServices(
             new CollectionCache(cache, client, CheckpointId.INITIAL, 0, new ScanBudget(0, 0)),
-            new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false, new CallSlots()),
+            new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false, new CallSlots(1)),
             new BroadcastWaits(
                     List.of(), new SimulatedCluster(0).startNode("task").getMainLoop(), () -> 0),
             new TaskClock(System::currentTimeMillis),

@@ -92,7 +92,7 @@ final class SimulatedWorker {
                     largeRecords,
                     new ReplayMarks(),
                     new RetainedCaches(),
-                    new CallSlots(),
+                    new CallSlots(1),
                     List.of(),
                     new BackfillSuspension(List.of()));
             tasks.add(new TaskFactory(

@@ -279,14 +279,7 @@ final class StatusReporter {
                         session.getName(),
                         isAlive,
                         isUnknown,
-                        progress.worker.tasks().length
-                                + (guestIndex < 0
-                                        ? 0
-                                        : job.attempt()
-                                                .workers()
-                                                .get(guestIndex)
-                                                .tasks()
-                                                .length),
+                        session.countConfiguredTasks() * (guestIndex < 0 ? 1 : 2),
                         progress.acknowledgedEpoch,
                         progress.publishedEpoch,
                         progress.waitReason,

@@ -95,7 +95,8 @@ public final class CallScheduler {
             }
             AsyncCall<?, ?> declaration = waitingCalls.getFirst().declaration;
             double backlogCallCount = Math.max(waitingCalls.size(), blockedRecordCount / computeRecordsPerCall());
-            long drainNanos = rate.measureOverloadNanos(backlogCallCount, declaration.maxConcurrency(), nowNanos);
+            long drainNanos =
+                    rate.measureOverloadNanos(backlogCallCount, slots.computeMaxRunningCount(declaration), nowNanos);
             return drainNanos == 0
                     ? null
                     : new Overload(
@@ -245,7 +246,7 @@ public final class CallScheduler {
     private static void startWaitingCalls(CallSlots.Slots slots) {
         while (!slots.waitingQueues.isEmpty()) {
             CallQueue queue = slots.waitingQueues.iterator().next();
-            if (slots.runningCount >= queue.waitingCalls.getFirst().declaration.maxConcurrency()) {
+            if (slots.runningCount >= slots.computeMaxRunningCount(queue.waitingCalls.getFirst().declaration)) {
                 return;
             }
             Call<?> call = queue.waitingCalls.removeFirst();

@@ -111,11 +111,6 @@ final class ChainedTask implements TaskInput {
     }
 
     @Override
-    public long getTotalLoad() {
-        return fragments.stream().mapToLong(Task::getTotalLoad).sum();
-    }
-
-    @Override
     public SourceState getSourceState() {
         return fragments.isEmpty() ? SourceState.BACKLOG : fragments.get(0).getSourceState();
     }

@@ -31,9 +31,11 @@ final class BackfillReader extends ForwardingReader<Object> {
     private boolean isWakeUpScheduled;
     private boolean isSuspended;
 
+    /** {@code readingTaskCount} is the number of merged tasks that have a partition, each of which may read at the rate. */
     BackfillReader(
             SourceReader<Object> reader,
             SourceInput input,
+            double readingTaskCount,
             BackfillSuspension suspension,
             EventLoop loop,
             Runnable wakeUp) {
@@ -43,7 +45,7 @@ final class BackfillReader extends ForwardingReader<Object> {
         this.suspension = suspension;
         this.loop = loop;
         this.wakeUp = wakeUp;
-        nanosPerRecord = Math.max(1, TimeUnit.SECONDS.toNanos(1) / input.backfillRate);
+        nanosPerRecord = Math.max(1, (long) (TimeUnit.SECONDS.toNanos(1) / (input.backfillRate * readingTaskCount)));
         usedNanos = loop.getNanos();
     }
 

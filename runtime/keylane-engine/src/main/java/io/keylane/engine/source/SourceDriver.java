@@ -161,7 +161,7 @@ public final class SourceDriver {
         }
     }
 
-    public void openReaders(EventLoop loop, Runnable wakeUp) {
+    public void openReaders(EventLoop loop, double mergedTaskCount, Runnable wakeUp) {
         watermarkAlignment.onResume = wakeUp;
         if (assignment.takeover().role() != ControlMessage.AttemptRole.WORKERS) {
             inputs.forEach(input -> input.reader = new EmptyReader());
@@ -179,7 +179,13 @@ public final class SourceDriver {
             SourceReader<Object> reader = input.operation.source().openReader(offsets, wakeUp);
             input.reader = input.backfillRate == 0
                     ? reader
-                    : new BackfillReader(reader, input, backfillSuspension, loop, wakeUp);
+                    : new BackfillReader(
+                            reader,
+                            input,
+                            Math.max(1, Math.min(mergedTaskCount, offsets.size())),
+                            backfillSuspension,
+                            loop,
+                            wakeUp);
             offsets.forEach(start -> Objects.requireNonNull(input.partitions.get(start.partition())).generation =
                     () -> reader.getGeneration(start.partition()));
         }

@@ -160,11 +160,6 @@ public final class Task implements TaskInput, ExchangeReceiver {
     }
 
     @Override
-    public long getTotalLoad() {
-        return parts.input.getSourceRecordCount() / 2 + parts.executor.getFinishedRecordCount();
-    }
-
-    @Override
     public SourceState getSourceState() {
         return parts.input.getSourceState();
     }

@@ -33,9 +33,6 @@ public interface TaskInput {
     /** Returns the keyed records that one key group has received. Any thread may call it; the value may be slightly old. */
     long getRecordCount(int keyGroup);
 
-    /** Returns the work so far in keyed records, of which reading a source record is a half. Any thread may call it. */
-    long getTotalLoad();
-
     /** Any thread may call it. */
     SourceState getSourceState();
 

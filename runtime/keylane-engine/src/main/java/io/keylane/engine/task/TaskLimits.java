@@ -12,6 +12,7 @@ package io.keylane.engine.task;
  * @param prefetchWindowNanos the longest time for which input is batched while its reads are in flight
  * @param drainTimeNanos the time in which the unfinished records should finish, apart from the latency of storage
  * @param isPrefetchEnabled whether a record requests state before it owns its key
+ * @param mergedTaskCount the configured tasks per execution unit, at least 1. It multiplies the limits that a job declares per task
  */
 public record TaskLimits(
         long stateCacheBytes,
@@ -22,7 +23,8 @@ public record TaskLimits(
         long batchDelayNanos,
         long prefetchWindowNanos,
         long drainTimeNanos,
-        boolean isPrefetchEnabled) {
+        boolean isPrefetchEnabled,
+        double mergedTaskCount) {
     private static final long DEFAULT_DRAIN_TIME_NANOS = 70_000_000;
 
     /** Uses the default drain time, and prefetch. */
@@ -43,7 +45,8 @@ public record TaskLimits(
                 batchDelayNanos,
                 prefetchWindowNanos,
                 DEFAULT_DRAIN_TIME_NANOS,
-                true);
+                true,
+                1);
     }
 
     /** Returns the default limits for a cache budget. */
@@ -61,6 +64,7 @@ public record TaskLimits(
                 batchDelayNanos,
                 prefetchWindowNanos,
                 drainTimeNanos,
-                isPrefetchEnabled);
+                isPrefetchEnabled,
+                mergedTaskCount);
     }
 }

@@ -81,21 +81,19 @@ final class AttemptComponents {
         boolean isElastic = assignment.isElastic() && exchangeCount == 1;
         var locations = new TaskLocations(assignment.workers());
         int taskCount = assignment.workers().get(workerIndex).tasks().length;
-        context.threads().startAttempt();
+
         LargeRecordBudget largeRecords = context.effectBudget()
                 .startAttempt(workerIndex, assignment.workers().size(), assignment.partitions());
         groups = IntStream.range(0, context.taskLoops().size())
                 .mapToObj(threadIndex -> new TaskGroup(
-                        context,
-                        assignment,
-                        environment.getTransport(),
-                        threadIndex,
-                        clientOffset + threadIndex,
-                        context.threads().countThreadTasks(threadIndex, taskCount)))
+                        context, assignment, environment.getTransport(), threadIndex, clientOffset + threadIndex, (int)
+                                IntStream.range(0, taskCount)
+                                        .filter(slot -> context.getThreadIndex(slot) == threadIndex)
+                                        .count()))
                 .toList();
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
             int localIndex = tasks.size();
-            TaskGroup group = groups.get(context.threads().getThreadIndex(localIndex));
+            TaskGroup group = groups.get(context.getThreadIndex(localIndex));
             List<TaskEventRelay> listeners = IntStream.range(0, exchangeCount)
                     .mapToObj(exchangeIndex -> relays.createRelay(
                             group,

@@ -62,10 +62,6 @@ final class AttemptReporter {
                 .toArray();
     }
 
-    long[] getTaskLoads() {
-        return components.tasks.stream().mapToLong(TaskHandle::getTotalLoad).toArray();
-    }
-
     List<KeyReport> getKeyReports() {
         return components.tasks.stream()
                 .flatMap(task -> task.getKeyReports().stream())

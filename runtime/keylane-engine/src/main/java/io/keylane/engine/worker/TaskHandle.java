@@ -145,11 +145,6 @@ final class TaskHandle {
         return target == null ? SourceState.BACKLOG : target.getSourceState();
     }
 
-    long getTotalLoad() {
-        TaskInput target = running;
-        return target == null ? 0 : target.getTotalLoad();
-    }
-
     long getRecordCount(int keyGroup) {
         TaskInput target = running;
         return target == null ? 0 : target.getRecordCount(keyGroup);
@@ -195,7 +190,7 @@ final class TaskHandle {
                 largeRecords,
                 context.replayMarks(),
                 context.caches().get(slotIndex),
-                new CallSlots(),
+                new CallSlots(context.settings().taskLimits().mergedTaskCount()),
                 context.broadcasts().getTables(),
                 backfillSuspension);
         var factory = new TaskFactory(

@@ -23,7 +23,7 @@ record WorkerContext(
         PreparedJob job,
         List<Destination> destinations,
         List<TimedLoop> taskLoops,
-        ThreadLayout threads,
+
         EffectBudget effectBudget,
         ReplayMarks replayMarks,
 
@@ -46,13 +46,16 @@ record WorkerContext(
                 job,
                 destinations,
                 taskLoops,
-                new ThreadLayout(job.graphs().size(), taskLoops.size()),
                 effectBudget,
                 new ReplayMarks(),
                 settings,
                 registry,
                 broadcasts,
                 Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());
+    }
+
+    int getThreadIndex(int slotIndex) {
+        return slotIndex % taskLoops.size();
     }
 
     boolean isWarmUp() {

@@ -69,7 +69,7 @@ final class WorkerTelemetry {
     private void sendLoadReports() {
         Attempt attempt = currentAttempt.get();
         if (attempt != null) {
-            context.threads().updatePlan(attempt.reporter.getTaskLoads());
+
             sendLoadReport(attempt, false);
         }
         Attempt guest = guestAttempt.get();
@@ -83,7 +83,7 @@ final class WorkerTelemetry {
         long[] busyNanos = IntStream.range(0, laneContext.job().graphs().size())
                 .mapToLong(slot -> laneContext
                         .taskLoops()
-                        .get(laneContext.threads().getThreadIndex(slot))
+                        .get(laneContext.getThreadIndex(slot))
                         .getBusyNanos())
                 .toArray();
         link.sendToLeader(new ControlMessage.LoadReport(
@@ -93,7 +93,7 @@ final class WorkerTelemetry {
                 context.environment().getMainLoop().getNanos(),
                 busyNanos,
                 lane.reporter.getRecordCounts(),
-                laneContext.threads().hasBetterPlan(),
+                false,
                 isGuest));
     }
 

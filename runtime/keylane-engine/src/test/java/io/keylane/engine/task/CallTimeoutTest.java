@@ -54,7 +54,7 @@ class CallTimeoutTest {
 
     @BeforeEach
     void startCall() {
-        new CallScheduler(loop, true, new CallSlots())
+        new CallScheduler(loop, true, new CallSlots(1))
                 .submitCall(
                         new AsyncCall<String, String>("model", request -> response, TIMEOUT, 1),
                         "request",

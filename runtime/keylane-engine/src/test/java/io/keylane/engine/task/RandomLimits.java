@@ -18,6 +18,7 @@ public final class RandomLimits {
                 chooseOne(random, 0, 100_000, 2_000_000),
                 chooseOne(random, 0, 1_000_000, 15_000_000),
                 chooseOne(random, 1_000_000, 100_000_000),
-                random.nextInt(16) > 0);
+                random.nextInt(16) > 0,
+                1);
     }
 }

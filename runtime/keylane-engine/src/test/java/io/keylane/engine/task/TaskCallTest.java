@@ -62,7 +62,7 @@ class TaskCallTest {
     @Test
     void sharesConcurrencyLimitAmongFragmentsInTurn() {
         var simulation = new SimulatedCluster(1);
-        var slots = new CallSlots();
+        var slots = new CallSlots(1);
         var loop = simulation.startNode("worker").getMainLoop();
         for (String fragment : List.of("a", "b")) {
             var scheduler = new CallScheduler(loop, true, slots);
@@ -75,6 +75,16 @@ class TaskCallTest {
         simulation.runFor(Duration.ofMillis(1));
 
         assertThat(requests).containsExactly("a0", "a1", "a2", "b0");
+    }
+
+    @Test
+    void multipliesConcurrencyLimitByMergedTasks() {
+        var loop = new SimulatedCluster(1).startNode("worker").getMainLoop();
+        var scheduler = new CallScheduler(loop, true, new CallSlots(2.5));
+
+        IntStream.range(0, 8).forEach(index -> scheduler.submitCall(call, "a" + index, (response, failure) -> {}));
+
+        assertThat(requests).hasSize(5);
     }
 
     @Test
@@ -126,7 +136,7 @@ class TaskCallTest {
         SimulatedCluster simulation = new SimulatedCluster(1);
         List<Throwable> failures = new ArrayList<>();
 
-        new CallScheduler(simulation.startNode("worker").getMainLoop(), false, new CallSlots())
+        new CallScheduler(simulation.startNode("worker").getMainLoop(), false, new CallSlots(1))
                 .submitCall(call, "request", (response, failure) -> failures.add(failure));
         simulation.runFor(Duration.ofSeconds(1));
 

@@ -66,7 +66,7 @@ final class TaskHost {
                 largeRecords,
                 cluster.replayMarks.get(),
                 new RetainedCaches(),
-                new CallSlots(),
+                new CallSlots(1),
                 List.of(),
                 backfillSuspension);
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)

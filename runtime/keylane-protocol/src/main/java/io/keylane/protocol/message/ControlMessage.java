@@ -48,6 +48,7 @@ public sealed interface ControlMessage extends Message {
      * {@link RegistrationRequest}.
      *
      * @param incarnation random, and different in each process
+     * @param taskCount the worker's execution units, each of which is one task of an attempt
      * @param graphFingerprint equal on workers that have the same graph and shared arguments
      * @param startPositions each partition of each source, at the offset where a new job starts; a worker registers
      *     again while its attempt lacks one of them
@@ -63,6 +64,7 @@ public sealed interface ControlMessage extends Message {
      * @param sources all that the version declares, also those without a partition
      * @param uptimeMillis the monotonic time since the process first tried to register; 0 from releases before 0.5.0
      * @param releasedGraphFingerprint the {@code graphFingerprint} of the same code and arguments in release 0.4.0
+     * @param configuredTaskCount the tasks that the worker has merged into its {@code taskCount} execution units; 0 from release 0.5.0 and earlier
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -85,7 +87,8 @@ public sealed interface ControlMessage extends Message {
             List<DeclaredSource> sources,
             List<BroadcastIdentity> broadcasts,
             long uptimeMillis,
-            String releasedGraphFingerprint)
+            String releasedGraphFingerprint,
+            int configuredTaskCount)
             implements ControlMessage {
         public List<String> listSourceNames() {
             return sources.stream().map(DeclaredSource::name).toList();
@@ -138,7 +141,8 @@ public sealed interface ControlMessage extends Message {
                     sources,
                     broadcasts,
                     uptimeMillis,
-                    releasedGraphFingerprint);
+                    releasedGraphFingerprint,
+                    configuredTaskCount);
         }
 
         /** Returns whether this release or 0.4.0 has stored {@code fingerprint} for the worker's code and arguments. */
@@ -177,7 +181,8 @@ public sealed interface ControlMessage extends Message {
                     sources,
                     broadcasts,
                     newUptimeMillis,
-                    releasedGraphFingerprint);
+                    releasedGraphFingerprint,
+                    configuredTaskCount);
         }
     }
 
@@ -221,7 +226,7 @@ public sealed interface ControlMessage extends Message {
      * @param nanos the worker's monotonic clock
      * @param busyNanos the time in which the thread of each task was running, in task order
      * @param recordCounts the keyed records of each of the worker's key groups, in key group order
-     * @param hasBetterThreadLayout whether a new attempt would relieve the worker's busiest thread
+     * @param hasBetterThreadLayout false, except from release 0.5.0 and earlier
      * @param isGuest whether it describes the worker's second lane
      */
     record LoadReport(

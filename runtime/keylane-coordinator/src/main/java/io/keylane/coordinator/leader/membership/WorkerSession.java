@@ -68,6 +68,11 @@ public final class WorkerSession {
         return endpoint.name();
     }
 
+    /** Returns the worker's tasks before it has merged them into execution units. */
+    public int countConfiguredTasks() {
+        return registration == null ? taskCount : Math.max(taskCount, registration.configuredTaskCount());
+    }
+
     public boolean isLeaving() {
         return phase == WorkerPhase.LEAVING;
     }

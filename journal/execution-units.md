@@ -1,0 +1,18 @@
+# Execution units
+
+## Problem
+
+At full size a worker has ten tasks on four cores. Each task had its own cache, epoch queue, outbox, source reader and exchange windows, so a round had a few records,
+and the fixed work per round, epoch and task was paid ten times. An experiment with one task instead of ten on one thread took 8.8 instead of 12.7 us per event in that thread.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The worker merges its tasks, and plans, exchange and credit still address each of them | Senders would keep a chunk and a window per task, and each of those paths would need a map from task to unit. Not built. |
+| **The worker registers one unit per thread, and the plan divides key groups and partitions among units** | Chosen. Nothing below the configuration changes. `status` shows the configured tasks. |
+| Units are added and removed by load | Each change needs a new attempt, which costs more latency than it saves CPU time. Not built. |
+
+Limits that the manual states per task are multiplied by the tasks per unit, so a worker's total does not change: concurrent calls, reads in flight, the timer rate and a backfill's rate.
+
+`ThreadLayout`, which gave a hot task a thread of its own, is deleted. Each unit has a thread, and the planner already moves other key groups away from a hot one.
