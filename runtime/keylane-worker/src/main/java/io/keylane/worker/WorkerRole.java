@@ -10,6 +10,7 @@ import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.node.NodeContext;
 import io.keylane.node.NodeRole;
 import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminResponse;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
@@ -60,6 +61,14 @@ public final class WorkerRole implements NodeRole {
         context.addReadinessCheck(() -> getWorker().isReady()
                 ? null
                 : "The worker is not admitted by a leading coordinator, does not hear it, or is leaving");
+        context.addAdminRoute("GET", "/epochs", parameters -> {
+            String after = parameters.getOrDefault("after", "0");
+            if (!after.matches("[0-9]{1,18}")) {
+                throw new IllegalArgumentException("after=%s is not the sequence number of an epoch".formatted(after));
+            }
+            return new AdminResponse(
+                    200, "text/csv", getWorker().getEpochTrace().formatCsv(Long.parseLong(after)));
+        });
         return () -> {
             isClosing = true;
             CompletableFuture.supplyAsync(

@@ -98,6 +98,16 @@ class MonitoringIT extends AccountClusterFixture {
                     .filter(line -> line.startsWith("keylane_"))
                     .forEach(line -> exposedNames.add(removeSummarySuffix(line.split("[{ ]", 2)[0])));
         }
+        LocalNode worker = cluster.readManifest().nodes().stream()
+                .filter(node -> node.name().startsWith("worker"))
+                .findFirst()
+                .orElseThrow();
+        Keylane.waitUntil(
+                "the worker has traced an epoch",
+                () -> sendRequest(worker, "/epochs", token).body().lines().count() > 1);
+        assertThat(sendRequest(worker, "/epochs?after=x", token).statusCode()).isEqualTo(400);
+        assertThat(sendRequest(worker, "/metrics", token).body())
+                .contains("keylane_transport_submitted_messages_total{kind=\"ReadRequest\"}");
         assertThat(sendRequest(findLeader(), DashboardAssets.UNMASKED_DATA_PATH, token)
                         .statusCode())
                 .isEqualTo(401);

@@ -90,10 +90,20 @@ final class TaskBudgets {
 
     /** Returns whether the source of {@code flow} may be read, or its timers may become due. */
     boolean canAdmitNewWork(InputFlow flow) {
-        return (!isReplaying || resumedFlows.get(flow.getIndex()))
-                && flow.getFreeBytes() > 0
-                && executor.getPendingBytes() < limits.pendingRecordBytes()
-                && canReturnCredit(flow);
+        return findWaitCause(flow) == SourceWaits.Cause.NONE;
+    }
+
+    SourceWaits.Cause findWaitCause(InputFlow flow) {
+        if (isReplaying && !resumedFlows.get(flow.getIndex())) {
+            return SourceWaits.Cause.REPLAY;
+        } else if (isPaused) {
+            return SourceWaits.Cause.OUTPUT;
+        } else if (needsCheckpoint()) {
+            return isCacheFull ? SourceWaits.Cause.CACHE : SourceWaits.Cause.CHECKPOINT;
+        } else if (flow.getFreeBytes() <= 0 || executor.getPendingBytes() >= limits.pendingRecordBytes()) {
+            return SourceWaits.Cause.PENDING_RECORDS;
+        }
+        return flow.getLargeWrites().isFull() ? SourceWaits.Cause.LARGE_RECORDS : SourceWaits.Cause.NONE;
     }
 
     /** Returns whether other tasks may be told to send more records. */

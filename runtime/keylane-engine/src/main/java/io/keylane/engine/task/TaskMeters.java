@@ -87,6 +87,14 @@ final class TaskMeters {
     void registerMeters(TaskComponents parts) {
         addCounter("keylane.task.source.records", parts.input::getSourceRecordCount);
         addGauge("keylane.task.source.lag", parts.input::computeCurrentSourceLag);
+        for (SourceWaits.Cause cause : SourceWaits.Cause.values()) {
+            meters.add(FunctionCounter.builder(
+                            "keylane.task.source.wait.seconds",
+                            parts.input.getSourceWaits(),
+                            waits -> waits.getTotalSeconds(cause))
+                    .tags(tags.and("cause", cause.getLabel()))
+                    .register(registry));
+        }
         addCounter("keylane.task.keyed.records", parts.executor::getFinishedRecordCount);
         addCounter("keylane.task.timers.fired", parts.executor::getFiredTimerCount);
         addCounter("keylane.task.remote.writes", parts.state.epochs::getStagedEntryCount);

@@ -74,7 +74,7 @@ final class AttemptComponents {
         lane = new LaneEnvironment(context.environment(), assignment.attempt(), host.localReceiver());
         clientOffset = assignment.isGuest(workerIndex) ? GUEST_CLIENT_OFFSET : 0;
         Environment environment = assignment.lanes() == null ? context.environment() : lane;
-        phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
+        phases = new PhaseRecorder(environment, context.trace(), assignment.attempt(), workerIndex);
         WorkerSettings settings = context.settings();
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
         // Chained operators sort the records of one epoch from all workers.

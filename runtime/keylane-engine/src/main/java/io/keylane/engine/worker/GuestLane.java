@@ -99,6 +99,7 @@ final class GuestLane {
                     settings.withTaskLimits(
                             limits.withStateCacheBytes(Math.max(1, limits.stateCacheBytes() / CACHE_DIVISOR))),
                     hostContext.registry(),
+                    hostContext.trace(),
                     hostContext.broadcasts());
             offsetReporter = new OffsetReporter(context);
         }

@@ -29,6 +29,7 @@ record WorkerContext(
 
         WorkerSettings settings,
         MeterRegistry registry,
+        EpochTrace trace,
         BroadcastTables broadcasts,
         List<RetainedCaches> caches) {
 
@@ -40,6 +41,7 @@ record WorkerContext(
             EffectBudget effectBudget,
             WorkerSettings settings,
             MeterRegistry registry,
+            EpochTrace trace,
             BroadcastTables broadcasts) {
         this(
                 environment,
@@ -50,6 +52,7 @@ record WorkerContext(
                 new ReplayMarks(),
                 settings,
                 registry,
+                trace,
                 broadcasts,
                 Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());
     }
@@ -72,6 +75,7 @@ record WorkerContext(
                 effectBudget,
                 settings,
                 new CompositeMeterRegistry(),
+                new EpochTrace(new CompositeMeterRegistry()),
                 broadcasts);
     }
 }

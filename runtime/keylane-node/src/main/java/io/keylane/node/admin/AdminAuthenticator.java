@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class AdminAuthenticator {
     static final String REFUSAL =
             "Expected a signed request, or HTTPS with 'Authorization: Bearer <monitor.token>' for GET /health,"
-                    + " /ready, /metrics and /dashboard/data. admin.token is a bearer token only with cluster.tls. For a browser, run 'keylane dashboard'";
+                    + " /ready, /metrics, /epochs and /dashboard/data. admin.token is a bearer token only with cluster.tls. For a browser, run 'keylane dashboard'";
 
     static final String ROLE_REFUSAL =
             "The client's certificate needs the role admin, or for a monitoring route the role worker or storage";
@@ -39,7 +39,8 @@ final class AdminAuthenticator {
         ALL
     }
 
-    private static final Set<String> MONITORING_PATHS = Set.of("/health", "/ready", "/metrics", "/dashboard/data");
+    private static final Set<String> MONITORING_PATHS =
+            Set.of("/health", "/ready", "/metrics", "/epochs", "/dashboard/data");
 
     /** The dashboard's page and scripts are the same for all clusters. The page then asks for the token. */
     private static final Pattern STATIC_PATH = Pattern.compile("/dashboard(/[a-z]+\\.(js|css))?");

@@ -9,6 +9,7 @@ import io.keylane.protocol.channel.ConnectionListener;
 import io.keylane.protocol.channel.TransportCounters;
 import io.keylane.protocol.runtime.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -62,6 +63,11 @@ public final class TcpTransport implements MeterBinder, AutoCloseable {
                         "keylane.transport.received.messages", counters.receivedMessageCount())
                 .forEach((name, counter) -> registry.more().counter(name, List.of(), counter));
         registry.gauge("keylane.transport.backlog.bytes", counters.backlogBytes());
+        counters.kinds().setListener(kind -> {
+            Tags tags = Tags.of("kind", kind.name());
+            registry.more().counter("keylane.transport.submitted.messages", tags, kind.messageCount());
+            registry.more().counter("keylane.transport.submitted.bytes", tags, kind.byteCount());
+        });
     }
 
     @Override

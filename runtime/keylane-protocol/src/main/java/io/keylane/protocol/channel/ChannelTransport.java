@@ -54,9 +54,9 @@ public final class ChannelTransport implements Transport {
         if (peerName.equals(nodeName)) {
             context.loop.execute(() -> deliverMessage(nodeName, message));
         } else if (!isClosed) {
-            getPeer(peerName)
-                    .getChannel(message.getTrafficClass())
-                    .submitPayload(context.network.encodeMessage(message));
+            Payload payload = context.network.encodeMessage(message);
+            context.counters.kinds().countMessage(message, payload.getLength());
+            getPeer(peerName).getChannel(message.getTrafficClass()).submitPayload(payload);
             if (isOverLimit() && isLimitCheckPending.compareAndSet(false, true)) {
                 context.loop.execute(this::enforceBacklogLimit);
             }

@@ -16,8 +16,16 @@ public record TransportCounters(
         LongAdder replayedBytes,
         LongAdder droppedMessageCount,
         LongAdder receivedMessageCount,
-        AtomicLong backlogBytes) {
+        AtomicLong backlogBytes,
+        MessageKindCounters kinds) {
     TransportCounters() {
-        this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new AtomicLong());
+        this(
+                new LongAdder(),
+                new LongAdder(),
+                new LongAdder(),
+                new LongAdder(),
+                new LongAdder(),
+                new AtomicLong(),
+                new MessageKindCounters());
     }
 }

@@ -70,7 +70,7 @@ public final class WorkerHost extends Host {
         return isRefused;
     }
 
-    MeterRegistry getMeters() {
+    public MeterRegistry getMeters() {
         return meters;
     }
 
