@@ -9,9 +9,11 @@ import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import io.keylane.protocol.message.Message;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,10 +22,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only worker-0 of five lags, by far less than 2 s of the job's input. */
 final class LaggingPartitionTest {
-    private final ScriptedCluster cluster = new ScriptedCluster(6, 3);
+    private ScriptedCluster cluster = new ScriptedCluster(6, 3);
     private final List<ScriptedWorker> workers = IntStream.range(0, 5)
             .mapToObj(index -> cluster.startWorker("worker-" + index))
-            .toList();
+            .collect(Collectors.toList());
+    private double utilization;
     private long sourceLag;
     private double pausedFraction;
     private long hotRecordsPerSecond;
@@ -80,6 +83,27 @@ final class LaggingPartitionTest {
         assertThat(getAttempt().number()).isEqualTo(firstAttempt + 1);
     }
 
+    @Test
+    void relievesSaturatedTaskOfLargeJobOnlyWhileItLags() {
+        cluster = new ScriptedCluster(6, 3, Duration.ofMinutes(10), 64);
+        workers.clear();
+        while (workers.size() < 9) {
+            workers.add(cluster.startWorker("worker-" + workers.size()));
+        }
+        cluster.runForMillis(5000);
+        assertThat(getAttempt().workers()).hasSize(9);
+        int firstAttempt = getAttempt().number();
+        hotRecordsPerSecond = 600;
+        utilization = 0.95;
+
+        runWithReports(100);
+        assertThat(getAttempt().number()).isEqualTo(firstAttempt);
+
+        sourceLag = 30_000;
+        runWithReports(200);
+        assertThat(getAttempt().number()).isEqualTo(firstAttempt + 1);
+    }
+
     private void runWithReports(int seconds) {
         for (int second = 0; second < seconds; second++) {
             elapsedSeconds++;
@@ -109,7 +133,9 @@ final class LaggingPartitionTest {
                             worker.incarnation,
                             worker.assignment.attempt(),
                             cluster.simulation.getNanos(),
-                            new long[tasks.length],
+                            Arrays.stream(tasks)
+                                    .mapToLong(task -> (long) (utilization * elapsedSeconds * 1e9))
+                                    .toArray(),
                             recordCounts,
                             false,
                             false));

@@ -25,7 +25,6 @@ final class RescaleTest {
     private final List<ScriptedWorker> workers = new ArrayList<>(cluster.startWorkers());
     private final long[] recordCounts = new long[KEY_GROUP_COUNT];
     private long busyNanos;
-    private boolean hasBetterThreadLayout;
 
     @BeforeEach
     void startJob() {
@@ -196,16 +195,6 @@ final class RescaleTest {
     }
 
     @Test
-    void startsAttemptForBetterThreadLayoutOfSaturatedTask() {
-        hasBetterThreadLayout = true;
-        runWithLoad(40, 1, second -> second / 5 % 4);
-        assertThat(getAttempt()).as("while the busiest task changes").isEqualTo(1);
-
-        runWithLoad(45, 1, second -> -1);
-        assertThat(getAttempt()).isEqualTo(2);
-    }
-
-    @Test
     void keepsAssignmentWhileHotKeyMovesEveryFewSeconds() {
         int[] hotKeyGroups = new Random(1).ints(200, 0, KEY_GROUP_COUNT).toArray();
         runWithLoad(600, 1, second -> hotKeyGroups[second / 4]);
@@ -250,7 +239,7 @@ final class RescaleTest {
                                 cluster.simulation.getNanos(),
                                 new long[] {busyNanos, busyNanos},
                                 ownedCounts,
-                                hasBetterThreadLayout,
+                                false,
                                 false));
     }
 

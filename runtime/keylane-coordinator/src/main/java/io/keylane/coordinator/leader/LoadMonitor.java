@@ -30,10 +30,14 @@ import org.jspecify.annotations.Nullable;
  * Turns the load reports of one job into profiles, and decides when the load alone justifies a new attempt.
  *
  * <p>A change costs a gap and all caches. So the busiest task must have been saturated, and the new layout clearly
- * better, in each recent period, or a hot partition must lag on a worker that it shares. Each change that soon follows another doubles the wait for the next.
+ * better, in each recent period, or a hot partition must lag on a worker that it shares. A large job must also have had
+ * a backlog in those periods. Each change that soon follows another doubles the wait for the next.
  */
 final class LoadMonitor {
     private static final int MAX_BACKOFF_DOUBLING_COUNT = 5;
+
+    /** With more workers, a task that keeps up delays far fewer records than a new attempt does. */
+    private static final int MAX_WORKER_COUNT_WITHOUT_BACKLOG = 8;
 
     /** The reports of one worker. */
     private static final class Reports {
@@ -183,7 +187,9 @@ final class LoadMonitor {
                 .toList();
         history = new LoadHistory(history.positions(), profiles, settings.minGain());
         int busiestTask = profile.findBusiestTask(layout);
-        saturatedPeriodCount = utilizations[busiestTask] >= settings.minUtilization() ? saturatedPeriodCount + 1 : 0;
+        boolean needsRelief = utilizations[busiestTask] >= settings.minUtilization()
+                && (workers.size() <= MAX_WORKER_COUNT_WITHOUT_BACKLOG || !periodLaggingWorkers.isEmpty());
+        saturatedPeriodCount = needsRelief ? saturatedPeriodCount + 1 : 0;
         int backoffPeriodCount = settings.periodCount() << doublingCount;
         if (++attemptPeriodCount > 2 * backoffPeriodCount) {
             doublingCount = 0;
@@ -195,21 +201,13 @@ final class LoadMonitor {
         var pool = new WorkerPool(attempt.workers(), Map.of());
         TaskLayout candidate = history.planLayout(layout.keyGroupOwners().length, history.positions(), pool);
         String readerName = history.findRelievedReader(candidate, layout, pool);
-        if (readerName != null && periodLaggingWorkers.contains(readerName)) {
-            rebalanceCause = "a hot partition lags on worker '%s'".formatted(readerName);
-        } else if (isSaturated && (hasBetterThreadLayout(busiestTask, layout) || history.isBetter(candidate, layout))) {
-            rebalanceCause =
-                    "task %d was busy for %.0f%% of the time".formatted(busiestTask, 100 * utilizations[busiestTask]);
-        }
-        if (rebalanceCause != null) {
+        boolean isolatesPartition = readerName != null && periodLaggingWorkers.contains(readerName);
+        if (isolatesPartition || (isSaturated && history.isBetter(candidate, layout))) {
+            rebalanceCause = isolatesPartition
+                    ? "a hot partition lags on worker '%s'".formatted(readerName)
+                    : "task %d was busy for %.0f%% of the time".formatted(busiestTask, 100 * utilizations[busiestTask]);
             doublingCount = Math.min(doublingCount + 1, MAX_BACKOFF_DOUBLING_COUNT);
         }
-    }
-
-    private boolean hasBetterThreadLayout(int task, TaskLayout layout) {
-        return history.profiles().stream().allMatch(profile -> profile.findBusiestTask(layout) == task)
-                && Objects.requireNonNull(workers.get(workerIndexesByTask[task]).latest)
-                        .hasBetterThreadLayout();
     }
 
     private void checkLengths(LoadReport report, int workerIndex, Attempt attempt) {

@@ -1,6 +1,7 @@
 package io.keylane.coordinator.planning;
 
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,18 +49,19 @@ record HotPartition(Bundle bundle, int keyGroup) {
     @Nullable
     TaskLayout isolatePartition(TaskLayout start, List<Bundle> bundles, WorkerPool pool, LoadProfile profile) {
         AssignedWorker worker = findReader(start, pool);
-        List<Integer> tasks = listTasks(worker);
+        List<Integer> tasks = new ArrayList<>(listTasks(worker));
         if (tasks.size() < MIN_TASK_COUNT) {
             return null;
         }
         TaskLayout layout = start.copyLayout();
-        bundle.partitions().forEach(index -> layout.partitionReaders()[index] = tasks.get(1));
         int[] owners = layout.keyGroupOwners();
+        // The hot key group keeps its task, and so its cache and its flow limit.
+        Collections.rotate(tasks, -Math.max(0, tasks.indexOf(owners[keyGroup])));
+        bundle.partitions().forEach(index -> layout.partitionReaders()[index] = tasks.get(1));
         int count = 0;
         for (int index : bundle.keyGroups()) {
             int owner = owners[index];
             if (index == keyGroup) {
-                // Adjacent tasks are on different threads.
                 owners[index] = tasks.get(0);
             } else if (tasks.contains(owner) || countColdKeyGroups(owners, owner) > 1) {
                 // The reader is the last to get a further key group.

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * then keeps the partition only if that is hot too. At last, that partition moves to a task of its own: reading it costs
  * more than the shuffle, and one thread limits the hot key.
  *
+ * <p>A record that changes its worker needs a second commit. So a part of a bundle stays on its worker, unless only
+ * another worker can relieve the job's busiest task.
+ *
  * <p>Invariants: each move lowers the higher load of its two tasks, and each task keeps a key group.
  */
 final class LoadBalancer {
@@ -38,21 +41,22 @@ final class LoadBalancer {
     private final TaskLayout layout;
     private final double[] taskLoads;
     private final double meanTaskLoad;
-    private final int bundleCount;
+    private final WorkerPool pool;
+    private final List<Bundle> wholeBundles;
     private final List<List<Bundle>> bundlesByTask = new ArrayList<>();
 
-    private LoadBalancer(TaskLayout start, List<SourcePosition> positions, LoadProfile profile) {
+    private LoadBalancer(TaskLayout start, List<SourcePosition> positions, LoadProfile profile, WorkerPool pool) {
         this.profile = profile;
+        this.pool = pool;
         layout = start.copyLayout();
         taskLoads = profile.computeTaskLoads(layout);
         meanTaskLoad = Arrays.stream(taskLoads).average().orElseThrow();
-        bundleCount = TaskAssigner.countFirstSourcePartitions(positions);
 
         List<Map<Integer, Bundle>> bundles = Stream.<Map<Integer, Bundle>>generate(TreeMap::new)
                 .limit(layout.taskCount())
                 .toList();
-        List<Bundle> wholeBundles = Bundle.listBundles(layout.keyGroupOwners().length, positions);
-        for (int bundleIndex = 0; bundleIndex < bundleCount; bundleIndex++) {
+        wholeBundles = Bundle.listBundles(layout.keyGroupOwners().length, positions);
+        for (int bundleIndex = 0; bundleIndex < wholeBundles.size(); bundleIndex++) {
             for (int keyGroup : wholeBundles.get(bundleIndex).keyGroups()) {
                 bundles.get(layout.keyGroupOwners()[keyGroup])
                         .computeIfAbsent(bundleIndex, unused -> Bundle.createEmpty())
@@ -71,8 +75,12 @@ final class LoadBalancer {
 
     /** The work of {@code fixedTasks} does not change. */
     static TaskLayout balanceLayout(
-            TaskLayout start, List<SourcePosition> positions, LoadProfile profile, List<Integer> fixedTasks) {
-        return new LoadBalancer(start, positions, profile).moveWork(fixedTasks);
+            TaskLayout start,
+            List<SourcePosition> positions,
+            LoadProfile profile,
+            WorkerPool pool,
+            List<Integer> fixedTasks) {
+        return new LoadBalancer(start, positions, profile, pool).moveWork(fixedTasks);
     }
 
     private TaskLayout moveWork(List<Integer> fixedTasks) {
@@ -87,14 +95,29 @@ final class LoadBalancer {
                 break;
             }
             int target = Collections.min(openTasks, byLoad);
-            Move move = findMove(source, target, openTasks.size() + fixedTasks.size() == taskLoads.length);
-            if (move == null) {
+            int localTarget = HotPartition.listTasks(pool.findWorker(source)).stream()
+                    .filter(openTasks::contains)
+                    .min(byLoad)
+                    .orElseThrow();
+            boolean isBusiest = openTasks.size() + fixedTasks.size() == taskLoads.length;
+            boolean isMoved = applyMove(findWholeBundleMove(source, target), source, target)
+                    || applyMove(findMove(source, localTarget, isBusiest), source, localTarget)
+                    || (Arrays.stream(taskLoads).allMatch(load -> load <= taskLoads[source])
+                            && applyMove(findMove(source, target, isBusiest), source, target));
+            if (!isMoved) {
                 openTasks.remove(source);
-            } else {
-                applyMove(move, source, target);
             }
         }
         return layout;
+    }
+
+    private @Nullable Move findWholeBundleMove(int source, int target) {
+        return selectMove(
+                bundlesByTask.get(source).stream()
+                        .filter(wholeBundles::contains)
+                        .map(bundle -> new Move(bundle, bundle)),
+                source,
+                target);
     }
 
     /** Returns the best move of the first kind that helps, in the order of the shuffle that they add; or null. */
@@ -136,7 +159,7 @@ final class LoadBalancer {
 
     private Move splitOffColdPart(Bundle bundle) {
         int heaviest = profile.findHeaviestKeyGroup(bundle);
-        boolean isPartitionHot = profile.isPartitionHot(bundle, bundleCount);
+        boolean isPartitionHot = profile.isPartitionHot(bundle, wholeBundles.size());
         return new Move(
                 bundle,
                 new Bundle(
@@ -153,7 +176,11 @@ final class LoadBalancer {
                         .map(keyGroup -> new Move(bundle, new Bundle(List.of(keyGroup), List.of())));
     }
 
-    private void applyMove(Move move, int source, int target) {
+    /** Returns false if {@code move} is null. */
+    private boolean applyMove(@Nullable Move move, int source, int target) {
+        if (move == null) {
+            return false;
+        }
         Bundle part = new Bundle(
                 new ArrayList<>(move.part().keyGroups()),
                 new ArrayList<>(move.part().partitions()));
@@ -164,5 +191,6 @@ final class LoadBalancer {
         part.partitions().forEach(index -> layout.partitionReaders()[index] = target);
         taskLoads[source] -= profile.computeLoad(part);
         taskLoads[target] += profile.computeLoad(part);
+        return true;
     }
 }

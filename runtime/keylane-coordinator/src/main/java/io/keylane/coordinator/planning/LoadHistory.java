@@ -31,10 +31,10 @@ public record LoadHistory(List<SourcePosition> positions, List<LoadProfile> prof
                     estimateProfile(keyGroupCount, positions));
             if (isolated != null) {
                 return LoadBalancer.balanceLayout(
-                        isolated, positions, median, HotPartition.listTasks(hot.findReader(isolated, pool)));
+                        isolated, positions, median, pool, HotPartition.listTasks(hot.findReader(isolated, pool)));
             }
         }
-        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, median, List.of());
+        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, median, pool, List.of());
         return isBetter(balanced, even) ? balanced : even;
     }
 

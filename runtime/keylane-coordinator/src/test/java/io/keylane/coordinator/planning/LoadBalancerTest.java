@@ -23,7 +23,8 @@ final class LoadBalancerTest {
         LoadProfile profile = createProfile(keyGroupCount, partitionCount, 0.1);
         TaskLayout even = TaskLayout.createEven(keyGroupCount, positions, taskCount);
 
-        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, profile, List.of());
+        TaskLayout balanced =
+                LoadBalancer.balanceLayout(even, positions, profile, createPool(1, even.taskCount()), List.of());
 
         int[] owners = balanced.keyGroupOwners();
         assertThat(Arrays.stream(owners).distinct()).hasSize(taskCount);
@@ -45,7 +46,8 @@ final class LoadBalancerTest {
         LoadProfile profile = createProfile(1024, 64, 0.05);
         TaskLayout even = TaskLayout.createEven(1024, positions, 8);
 
-        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, profile, List.of());
+        TaskLayout balanced =
+                LoadBalancer.balanceLayout(even, positions, profile, createPool(1, even.taskCount()), List.of());
 
         assertThat(countUnaligned(balanced)).isZero();
         double meanLoad =
@@ -82,6 +84,7 @@ final class LoadBalancerTest {
         int reader = layout.partitionReaders()[HOT_CARD_KEY_GROUP % 100];
         assertThat(Arrays.stream(owners).distinct()).hasSize(pool.countTasks());
         assertThat(owners[HOT_CARD_KEY_GROUP]).isNotEqualTo(reader);
+        assertThat(owners[HOT_CARD_KEY_GROUP]).isEqualTo(even.keyGroupOwners()[HOT_CARD_KEY_GROUP]);
         assertThat(owners).containsOnlyOnce(owners[HOT_CARD_KEY_GROUP]);
         assertThat(Arrays.stream(layout.partitionReaders()).filter(task -> task / 10 == reader / 10))
                 .hasSize(1);
@@ -90,6 +93,21 @@ final class LoadBalancerTest {
                 .allMatch(keyGroup -> keyGroup % 100 == HOT_CARD_KEY_GROUP % 100);
         assertThat(history.findRelievedReader(layout, even, pool)).isEqualTo("worker-0");
         assertThat(history.findRelievedReader(layout, layout, pool)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,50,10,0.05", "100,50,4,0.05", "100,50,10,0", "12,6,10,0.05"})
+    void keepsKeyGroupsOnWorkerOfTheirPartition(int partitionCount, int workerCount, int taskCount, double hotShare) {
+        List<SourcePosition> positions = PlanningTest.createPositions(partitionCount);
+        int keyGroupCount = TaskAssigner.chooseKeyGroupCount(positions);
+        var history = new LoadHistory(positions, List.of(createProfile(keyGroupCount, partitionCount, hotShare)), 0.15);
+
+        TaskLayout layout = history.planLayout(keyGroupCount, positions, createPool(workerCount, taskCount));
+
+        assertThat(IntStream.range(0, keyGroupCount)
+                        .filter(keyGroup -> layout.keyGroupOwners()[keyGroup] / taskCount
+                                != layout.partitionReaders()[keyGroup % partitionCount] / taskCount))
+                .isEmpty();
     }
 
     @ParameterizedTest

@@ -87,6 +87,12 @@ public final class FlowController {
         return Math.max(MIN_QUEUE_BYTES, workerCount * MIN_WINDOW_BYTES);
     }
 
+    /** Continues from the limit of the same flow in the previous attempt; see {@link RetainedLimits}. */
+    void inheritLimit(FlowController previous) {
+        growthLimitBytes = Math.max(initialBytes, previous.limitBytes);
+        effectBytesPerInputByte = previous.effectBytesPerInputByte;
+    }
+
     /** Returns the limit apart from its growth. */
     long getBoundBytes() {
         return boundBytes;

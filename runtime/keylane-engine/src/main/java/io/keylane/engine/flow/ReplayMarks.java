@@ -53,6 +53,7 @@ public final class ReplayMarks {
     private final Map<Integer, PartitionMarks> marksByPartition = new HashMap<>();
     private final Map<FlowId, ReplayLimit> newLimits = new HashMap<>();
     private final Map<FlowId, ReplayLimit> limits = new HashMap<>();
+    private final RetainedLimits retainedLimits = new RetainedLimits();
     private volatile boolean isReplaying;
     private int attempt = -1;
     private int jobTaskCount;
@@ -70,6 +71,7 @@ public final class ReplayMarks {
         if (newAttempt == attempt) {
             return;
         }
+        boolean isDirectSuccessor = newAttempt == attempt + 1;
         attempt = newAttempt;
         epoch = parentEpoch;
         jobTaskCount = taskCount;
@@ -94,6 +96,12 @@ public final class ReplayMarks {
         newLimits.clear();
         limits.values().forEach(limit -> limit.startAttempt(parentEpoch, localTasks));
         removeExpiredMarks();
+        retainedLimits.startAttempt(parentEpoch, isDirectSuccessor && !isReplaying);
+    }
+
+    /** Starts {@code controller} at the slot's limit of the previous attempt, unless a mark or limit applies. */
+    public synchronized void inheritLimit(int slotIndex, FlowId flow, FlowController controller) {
+        retainedLimits.inheritLimit(slotIndex, flow, controller);
     }
 
     /** Marks a source record of which a task should have at most {@code recordLimit} pending. */

@@ -83,6 +83,10 @@ final class OverloadDetector {
                 findLocalTasks(context),
                 assignment.keyGroupOwners(),
                 partition -> findStartOffset(context, partition));
+        int slotIndex = Arrays.binarySearch(findLocalTasks(context), taskIndex);
+        for (int index = 0; index < flows.getSourceFlowCount(); index++) {
+            marks.inheritLimit(slotIndex, flowIds[index], flows.getFlow(index).getController());
+        }
     }
 
     /** Returns how many records of one flow the task may have pending after a rollback. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplayMarksTest {
     private static final ReplayMarks.FlowId FLOW = new ReplayMarks.FlowId(0, 0);
@@ -80,6 +82,31 @@ class ReplayMarksTest {
         }
 
         assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(RECORD_LIMIT);
+    }
+
+    @ParameterizedTest(name = "attempt={0}, parentEpoch={1}, hasMark={2}")
+    @CsvSource({"2, 32, false, true", "2, 31, false, false", "3, 32, false, false", "2, 32, true, false"})
+    void inheritsLimitOnlyFromLongDirectPredecessorWithoutMarks(
+            int attempt, long parentEpoch, boolean hasMark, boolean isInherited) {
+        FlowController previous = startFlow(1, 0);
+        long initialBytes = previous.getLimitBytes();
+        previous.recordRound(new FlowController.Round(1000, 1000, 100_000, 0, 100_000, 0), 1000);
+        previous.updateLimit(0, Long.MAX_VALUE);
+        if (hasMark) {
+            marks.addMark(0, 0, 100, 0, RECORD_LIMIT);
+        }
+
+        FlowController next = startFlow(attempt, parentEpoch);
+
+        assertThat(next.getLimitBytes()).isEqualTo(initialBytes + (isInherited ? 100_000 : 0));
+    }
+
+    private FlowController startFlow(int attempt, long parentEpoch) {
+        marks.startAttempt(attempt, parentEpoch, 2, LOCAL_TASKS, KEY_GROUP_OWNERS, partition -> 100);
+        var controller = new FlowController(10 << 20, 16 << 20, new DrainBudget(70_000_000, 0), 1000, 0);
+        marks.inheritLimit(0, FLOW, controller);
+        controller.updateLimit(0, Long.MAX_VALUE);
+        return controller;
     }
 
     private void startAttempt() {
