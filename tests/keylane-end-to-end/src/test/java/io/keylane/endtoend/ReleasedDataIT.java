@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * uninterrupted run of that release. {@code fixtures/README.md} describes the data.
  */
 @ParameterizedClass(name = "release={0}")
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
 class ReleasedDataIT extends ReleasedDataFixture {
     private static final long COMMITTED_OFFSET = 1200;
     private static final long END_OFFSET = 1600;
@@ -164,7 +164,9 @@ class ReleasedDataIT extends ReleasedDataFixture {
                 .filter(number -> getSessionEnd(number) > watermark)
                 .boxed()
                 .flatMap(number -> Stream.of("", "@" + findSessionStart(number))
-                        .filter(tag -> !tag.isEmpty() || (number < COMMITTED_OFFSET && !release.equals("0.4.0")))
+                        .filter(tag -> !tag.isEmpty()
+                                || (number < COMMITTED_OFFSET
+                                        && List.of("0.1.0", "0.2.0", "0.3.0").contains(release)))
                         .map(tag -> "{\"operator\":\"sessions\",\"key\":\"%s\",\"timer\":%d,\"tag\":\"%s\"}"
                                 .formatted(FixtureJob.selectKey(number), getSessionEnd(number), tag)))
                 .toList();

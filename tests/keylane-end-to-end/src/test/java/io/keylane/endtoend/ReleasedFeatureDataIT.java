@@ -14,25 +14,35 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Like {@link ReleasedDataIT}, for {@link FeatureFixtureJob} and the kinds of data that release 0.4.0 has added. */
+@ParameterizedClass(name = "release={0}")
+@ValueSource(strings = {"0.4.0", "0.5.0"})
 class ReleasedFeatureDataIT extends ReleasedDataFixture {
     private static final long END_OFFSET = 1600;
 
     /** The sum of the offsets of the live source, its replay up to the upgrade, and the history, whose lines start at 1. */
     private static final long BACKFILLED_COUNT = FeatureFixtureJob.BACKFILL_END_OFFSET + 400 + 201;
 
-    /** The watermark of the export and of the restored savepoints. */
+    /** The watermark of the export and of the restored savepoints of release 0.4.0. */
     private static final long SAVED_WATERMARK = 1_700_000_007_689L;
 
-    /** The watermark of the killed cluster's last checkpoint. */
+    /** The watermark of the killed cluster's last checkpoint in release 0.4.0. */
     private static final long STORED_WATERMARK = 1_700_000_010_579L;
+
+    /** The export of release 0.5.0 omits the expired buckets up to this event time. */
+    private static final long EXPIRED_MILLIS = 1_699_999_992_690L;
+
+    @Parameter
+    String release;
 
     @BeforeEach
     void extractRelease() throws IOException {
-        extractArchive("0.4.0-features");
+        extractArchive(release + "-features");
     }
 
     @Test
@@ -47,7 +57,7 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
                                 ? line
                                 : markIncompleteValue(line, STORED_WATERMARK))
                         .toList());
-        assertMissedTimes(STORED_WATERMARK);
+        assertMissedTimes(recordsMissedInput() ? Long.MIN_VALUE : STORED_WATERMARK);
     }
 
     @Test
@@ -102,11 +112,12 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
         expectedOutput.replaceAll(line -> markIncompleteValue(line, SAVED_WATERMARK));
 
         continueJob(options, expectedOutput);
-        assertMissedTimes(SAVED_WATERMARK);
+        long omittedMillis = options.contains("--import") ? EXPIRED_MILLIS : Long.MIN_VALUE;
+        assertMissedTimes(recordsMissedInput() ? omittedMillis : SAVED_WATERMARK);
     }
 
     /** No window begins after the watermark, so only the header shows when the states become complete. */
-    private void assertMissedTimes(long watermark) throws IOException {
+    private void assertMissedTimes(long expectedMillis) throws IOException {
         String export = runInStartDirectory("state export").requireSuccess().output();
         JsonNode states = AdminJson.MAPPER
                 .readTree(export.lines().findFirst().orElseThrow())
@@ -115,15 +126,20 @@ class ReleasedFeatureDataIT extends ReleasedDataFixture {
                 .as("%s", states)
                 .isTrue();
         assertThat(states).hasSize(3).allSatisfy(state -> {
-            assertThat(state.path("max_missed_event_time").asLong()).isEqualTo(watermark);
+            assertThat(state.path("max_missed_event_time").asLong(Long.MIN_VALUE))
+                    .isEqualTo(expectedMillis);
             assertThat(state.has("later_missed_times")).isFalse();
         });
     }
 
-    /** No data of that release says whether a command has removed input from a rolling state. */
-    private static String markIncompleteValue(String line, long watermark) {
+    /** No data of release 0.4.0 says whether a command has removed input from a rolling state. */
+    private boolean recordsMissedInput() {
+        return !release.equals("0.4.0");
+    }
+
+    private String markIncompleteValue(String line, long watermark) {
         String[] fields = line.split(" ", -1);
-        if (!List.of("rolling", "ordered", "backfill").contains(fields[0])) {
+        if (recordsMissedInput() || !List.of("rolling", "ordered", "backfill").contains(fields[0])) {
             return line;
         }
         long firstMillis = FeatureFixtureJob.getEventTime(Long.parseLong(fields[1]))
