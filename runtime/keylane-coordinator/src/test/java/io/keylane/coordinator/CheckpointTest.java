@@ -46,7 +46,14 @@ final class CheckpointTest {
         assertThat(cluster.storageNodes.get(0).directives.get(job.jobId()))
                 .usingRecursiveComparison()
                 .isEqualTo(new StorageJobDirective(
-                        job.jobId(), 1, job.getCompleted(), epoch - 1, List.of(), Long.MIN_VALUE, new int[0]));
+                        job.jobId(),
+                        1,
+                        job.getCompleted(),
+                        epoch - 1,
+                        List.of(),
+                        Long.MIN_VALUE,
+                        new int[0],
+                        new int[0]));
         assertThat(cluster.getLeader()
                         .listCheckpoints(null, HistoryPosition.parseIdentifier("1-3"), 2)
                         .checkpoints())

@@ -4,6 +4,7 @@ import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.DeclaredSource;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -248,7 +249,9 @@ final class ScriptedWorker implements MessageHandler {
                 true,
                 null,
                 null,
-                "");
+                "",
+                0,
+                0);
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {
@@ -274,6 +277,7 @@ final class ScriptedWorker implements MessageHandler {
                 summary,
                 new int[0],
                 new long[0],
-                List.of());
+                List.of(),
+                EpochKind.JOB_WIDE);
     }
 }

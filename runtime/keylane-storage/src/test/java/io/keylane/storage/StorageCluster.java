@@ -212,7 +212,8 @@ final class StorageCluster {
                                 job.publishedEpoch,
                                 job.pins,
                                 Long.MIN_VALUE,
-                                job.shardLeads);
+                                job.shardLeads,
+                                new int[0]);
                     })
                     .toList();
             coordinator.getTransport().sendMessage(name, new StorageDirective(1, ++sequenceNumber, directives, 0));

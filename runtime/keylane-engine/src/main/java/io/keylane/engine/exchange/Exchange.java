@@ -68,6 +68,10 @@ public final class Exchange implements ReplayTarget {
     private final @Nullable ExchangeInbox inbox;
 
     private long sentEpochBytes;
+
+    /** The last epoch that the lane has committed by its quorum, or 0. */
+    private long laneCommitEpoch;
+
     private long latestWatermark = Long.MIN_VALUE;
     private long latestIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
 
@@ -206,9 +210,15 @@ public final class Exchange implements ReplayTarget {
         }
     }
 
-    /** Returns the {@code cursorLags} for the acknowledgment of the next epoch. */
-    public int[] takeCursorLags() {
-        return inbox == null ? new int[0] : inbox.takeCursorLags();
+    /** The lane has committed {@code epoch} by its quorum. Its next frames announce that. */
+    public void announceLaneCommit(long epoch) {
+        laneCommitEpoch = epoch;
+        raiseCommittedEpochs(index -> index == workerIndex ? epoch : 0);
+    }
+
+    /** Removes and returns the oldest closed epoch. */
+    public ClosedEpoch takeClosedEpoch() {
+        return inbox == null ? ClosedEpoch.ALIGNED : inbox.takeClosedEpoch();
     }
 
     /**
@@ -267,7 +277,11 @@ public final class Exchange implements ReplayTarget {
     public void handleMessage(ExchangeMessage message) {
         PeerStream stream = streamsByWorkerIndex.get(message.sender().workerIndex());
         if (stream != null) {
-            stream.handleFrame((ExchangeMessage.Frame) message);
+            var frame = (ExchangeMessage.Frame) message;
+            stream.handleFrame(frame);
+            if (inbox != null) {
+                inbox.raiseCommittedEpoch(message.sender().workerIndex(), frame.committedEpoch());
+            }
         }
     }
 
@@ -313,6 +327,7 @@ public final class Exchange implements ReplayTarget {
                 exchangeIndex,
                 peerIndex,
                 () -> inbox == null ? 0 : inbox.getCommittedCursor(peerIndex),
+                () -> laneCommitEpoch,
                 element -> receiveElement(peerIndex, element));
     }
 

@@ -2,6 +2,7 @@ package io.keylane.engine.exchange;
 
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.source.WatermarkEncoding;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.WorkerEpoch;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
@@ -53,8 +54,8 @@ final class ExchangeInbox {
 
     private final long[][] limitBytes;
 
-    /** Those of the closed epochs that the worker has not acknowledged. */
-    private final ArrayDeque<int[]> cursorLags = new ArrayDeque<>();
+    /** The closed epochs that the worker has not staged. */
+    private final ArrayDeque<ClosedEpoch> unstagedEpochs = new ArrayDeque<>();
 
     /** The last committed local epoch, and the later closed ones. */
     private final ArrayDeque<WorkerEpoch> closedEpochs = new ArrayDeque<>();
@@ -161,6 +162,14 @@ final class ExchangeInbox {
         admitAllSenders();
     }
 
+    void raiseCommittedEpoch(int senderIndex, long epoch) {
+        Sender sender = senders.get(senderIndex);
+        if (epoch > sender.committedEpoch) {
+            sender.committedEpoch = epoch;
+            admitEpochs(senderIndex);
+        }
+    }
+
     void addFinishedBytes(int localIndex, int flowIndex, int senderIndex, long byteCount) {
         if (senderIndex != workerIndex) {
             unfinishedBytes[flowIndex][localIndex] -= byteCount;
@@ -173,9 +182,9 @@ final class ExchangeInbox {
         resumeAdmission(localIndex, flowIndex);
     }
 
-    /** Removes and returns the lags of the oldest closed epoch. */
-    int[] takeCursorLags() {
-        return cursorLags.removeFirst();
+    /** Removes and returns the oldest closed epoch. */
+    ClosedEpoch takeClosedEpoch() {
+        return unstagedEpochs.removeFirst();
     }
 
     /**
@@ -204,7 +213,9 @@ final class ExchangeInbox {
                     deliverChunks(index, epoch, List.of(), true);
                 }
             }
-            cursorLags.addLast(Arrays.stream(lags).allMatch(lag -> lag == 0) ? new int[0] : lags);
+            unstagedEpochs.addLast(new ClosedEpoch(
+                    epoch <= alignedEpoch ? EpochKind.JOB_WIDE : EpochKind.LANE,
+                    Arrays.stream(lags).allMatch(lag -> lag == 0) ? new int[0] : lags));
             closedEpochs.addLast(new WorkerEpoch(epoch, lags));
             admitAllSenders();
         }

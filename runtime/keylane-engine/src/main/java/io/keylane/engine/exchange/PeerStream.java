@@ -20,6 +20,7 @@ final class PeerStream {
     private final String peerName;
     private final int peerIndex;
     private final LongSupplier getCommittedCursor;
+    private final LongSupplier getCommittedEpoch;
     private final boolean retainsElements;
     private final Consumer<StreamElement> receiver;
 
@@ -37,6 +38,7 @@ final class PeerStream {
             int exchangeIndex,
             int peerIndex,
             LongSupplier getCommittedCursor,
+            LongSupplier getCommittedEpoch,
             Consumer<StreamElement> receiver) {
         int attempt = Math.max(assignment.getStartAttempt(workerIndex), assignment.getStartAttempt(peerIndex));
         this.transport = transport;
@@ -44,13 +46,20 @@ final class PeerStream {
         this.peerName = assignment.workers().get(peerIndex).endpoint().name();
         this.peerIndex = peerIndex;
         this.getCommittedCursor = getCommittedCursor;
+        this.getCommittedEpoch = getCommittedEpoch;
         this.retainsElements = assignment.lanes() != null;
         this.receiver = receiver;
     }
 
     void sendElement(StreamElement element) {
         var frame = new ExchangeMessage.Frame(
-                sender, receivedFrameCount, sentFrameCount++, element, peerIndex, getCommittedCursor.getAsLong());
+                sender,
+                receivedFrameCount,
+                sentFrameCount++,
+                element,
+                peerIndex,
+                getCommittedCursor.getAsLong(),
+                getCommittedEpoch.getAsLong());
         if (retainsElements) {
             uncommittedElements.addLast(element);
         }

@@ -142,6 +142,10 @@ final class DestinationPublisher implements StreamReopening.Listener {
         return reopening == null ? "" : reopening.getFailureMessage();
     }
 
+    void recordStagedEpoch(long epoch) {
+        unstoredOutput.raiseProposedEpoch(epoch);
+    }
+
     void addEpoch(long epoch, List<byte[]> outboxes) {
         if (reopening == null) {
             queue.addEpoch(epoch, outboxes);

@@ -119,6 +119,11 @@ public final class Publisher {
         }
     }
 
+    /** The lane is about to stage {@code epoch}, which commits without a further acknowledgment. */
+    public void recordStagedEpoch(long epoch) {
+        publishers.forEach(publisher -> publisher.recordStagedEpoch(epoch));
+    }
+
     /** Adds the outboxes of the next epoch in task order, before the worker acknowledges that epoch. */
     public void addEpoch(long epoch, List<byte[]> outboxes) {
         if (deferralCause == null) {

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Wait for a completed checkpoint. A replaced worker gets none, and so leaves its successor's writer alone.
  *   <li>Open, and so fence, the stream.
- *   <li>Wait for the completion of an epoch that the worker has acknowledged after that. It proves that no successor preceded the fence,
+ *   <li>Wait for the completion of an epoch that the worker has acknowledged after that, or staged if it commits by its quorum. It proves that no successor preceded the fence,
  *       so no writer has had a record after that epoch.
  *   <li>Read the progress, publish the records through that epoch, and store a start marker, as a takeover does.
  * </ol>
@@ -58,10 +58,10 @@ final class StreamReopening {
     private @Nullable StreamHandle stream;
     private EventLoop.@Nullable ScheduledAction timer;
 
-    /** The step that follows the completion of an epoch after {@code acknowledgedEpoch}. */
+    /** The step that follows the completion of an epoch after {@code proposedEpoch}. */
     private @Nullable LongConsumer nextStep;
 
-    private long acknowledgedEpoch;
+    private long proposedEpoch;
     private boolean isStopping;
 
     StreamReopening(
@@ -103,7 +103,7 @@ final class StreamReopening {
 
     void completeCheckpoint(long epoch) {
         LongConsumer step = nextStep;
-        if (step != null && epoch > acknowledgedEpoch) {
+        if (step != null && epoch > proposedEpoch) {
             cancelWait();
             step.accept(epoch);
         }
@@ -127,7 +127,7 @@ final class StreamReopening {
 
     private void awaitCheckpoint(LongConsumer step) {
         nextStep = step;
-        acknowledgedEpoch = output.getLastAddedEpoch();
+        proposedEpoch = output.getLastProposedEpoch();
         timer = loop.schedule(isStopping ? 0 : CHECKPOINT_TIMEOUT_NANOS, this::abandonStream);
     }
 

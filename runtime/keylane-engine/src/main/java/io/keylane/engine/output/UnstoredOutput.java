@@ -12,16 +12,16 @@ final class UnstoredOutput {
     private final ArrayDeque<EpochOutboxes> epochs = new ArrayDeque<>();
 
     private long byteCount;
-    private long lastAddedEpoch;
+    private long lastProposedEpoch;
     private long lastDiscardedEpoch;
 
     UnstoredOutput(long parentEpoch) {
-        lastAddedEpoch = parentEpoch;
+        lastProposedEpoch = parentEpoch;
         lastDiscardedEpoch = parentEpoch;
     }
 
     void addEpoch(long epoch, List<byte[]> outboxes, long epochBytes) {
-        lastAddedEpoch = epoch;
+        raiseProposedEpoch(epoch);
         if (epochBytes > 0) {
             epochs.addLast(new EpochOutboxes(epoch, outboxes, epochBytes));
             byteCount += epochBytes;
@@ -40,8 +40,13 @@ final class UnstoredOutput {
         return byteCount;
     }
 
-    long getLastAddedEpoch() {
-        return lastAddedEpoch;
+    void raiseProposedEpoch(long epoch) {
+        lastProposedEpoch = Math.max(lastProposedEpoch, epoch);
+    }
+
+    /** Returns the last epoch that can commit without a further message of this worker. */
+    long getLastProposedEpoch() {
+        return lastProposedEpoch;
     }
 
     /** Returns the last epoch whose records are missing. */

@@ -1,6 +1,7 @@
 package io.keylane.engine.staging;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages the epochs of one worker or tool on the replicas and learners of its shards, in one request per node and
@@ -60,6 +62,7 @@ public final class EpochStager {
     private final ArrayDeque<StagedEpoch> undurableEpochs = new ArrayDeque<>();
     private CheckpointId lastCheckpoint;
     private CheckpointId commonCommit = CheckpointId.INITIAL;
+    private @Nullable CheckpointId laneCommit;
     private Placement currentPlacement;
 
     private boolean isCheckScheduled;
@@ -79,13 +82,18 @@ public final class EpochStager {
         updatePlacement(placement);
     }
 
+    /** Stages the next epoch as {@link EpochKind#JOB_WIDE}. */
+    public void stageEpoch(long epoch, long watermark, List<Segment> segments, IntConsumer onDurable) {
+        stageEpoch(epoch, EpochKind.JOB_WIDE, watermark, segments, onDurable);
+    }
+
     /**
      * Stages the next epoch, with one segment for each shard, or its chunks in order. Epochs become durable in order.
      *
      * @param watermark storage may delete the entries of these shards that are expired at it
      * @param onDurable receives the placement version under which each segment has a quorum
      */
-    public void stageEpoch(long epoch, long watermark, List<Segment> segments, IntConsumer onDurable) {
+    public void stageEpoch(long epoch, EpochKind kind, long watermark, List<Segment> segments, IntConsumer onDurable) {
         Map<Integer, List<Segment>> chunksByShard = segments.stream().collect(Collectors.groupingBy(Segment::shard));
         if (epoch != lastCheckpoint.epoch() + 1 || chunksByShard.size() != shards.length) {
             throw new IllegalArgumentException(
@@ -97,6 +105,8 @@ public final class EpochStager {
                 new CheckpointId(context.client().attempt(), epoch),
                 lastCheckpoint,
                 commonCommit,
+                kind,
+                laneCommit,
                 watermark,
                 encodeBlocks(chunksByShard),
                 chunksByShard.values().stream()
@@ -129,6 +139,11 @@ public final class EpochStager {
         if (commit.isAfter(commonCommit)) {
             commonCommit = commit;
         }
+    }
+
+    /** Makes later requests announce that these shards have committed {@code epoch} of the current attempt. */
+    public void announceLaneCommit(long epoch) {
+        laneCommit = new CheckpointId(context.client().attempt(), epoch);
     }
 
     /** Releases the segments up to the completed {@code epoch}, even those that a third replica lacks. */
@@ -178,6 +193,8 @@ public final class EpochStager {
                     checkpoint,
                     lastCheckpoint,
                     commonCommit,
+                    former.kind(),
+                    laneCommit,
                     former.watermark(),
                     former.blocks(),
                     former.largeSegments(),

@@ -42,6 +42,10 @@ final class ReplicaWriter {
 
     private static final class Transfer {
         final StagedEpoch epoch;
+
+        /** 0 for an epoch that was staged before the node became a holder. */
+        final long verificationToken;
+
         final BitSet unsentShards = new BitSet();
         final BitSet missingShards = new BitSet();
 
@@ -57,7 +61,8 @@ final class ReplicaWriter {
         /** Whether a query follows the repetition without delay, because the previous one made progress. */
         boolean needsQuery;
 
-        Transfer(StagedEpoch epoch) {
+        Transfer(StagedEpoch epoch, long verificationToken) {
+            this.verificationToken = verificationToken;
             this.epoch = epoch;
         }
     }
@@ -72,6 +77,9 @@ final class ReplicaWriter {
     private final TreeMap<Long, Transfer> transfersByEpoch = new TreeMap<>();
     private BitSet assignedShards = new BitSet();
     private long nextRequestId;
+
+    /** The last one that the node has sent, or 0. */
+    private long verificationToken;
 
     /** Doubles with each round of queries that gains nothing, so that they cannot overload a node that is already behind. */
     private long queryDelayNanos;
@@ -111,6 +119,7 @@ final class ReplicaWriter {
             timedEpoch = epoch.getEpoch();
             timedEpochNanos = epoch.stagedNanos();
         }
+        transfersByEpoch.put(epoch.getEpoch(), new Transfer(epoch, verificationToken));
         queueSegments(epoch, assignedShards);
         sendQueuedSegments();
     }
@@ -120,6 +129,9 @@ final class ReplicaWriter {
     }
 
     void handleAcknowledgment(StageResponse response) {
+        if (response.verificationToken() != 0) {
+            verificationToken = response.verificationToken();
+        }
         long epoch = response.checkpoint().epoch();
         if (timedEpoch != 0 && epoch >= timedEpoch) {
             latency.record(context.loop().getNanos() - timedEpochNanos, TimeUnit.NANOSECONDS);
@@ -221,7 +233,7 @@ final class ReplicaWriter {
 
     private void queueSegments(StagedEpoch epoch, BitSet shards) {
         transfersByEpoch
-                .computeIfAbsent(epoch.getEpoch(), unused -> new Transfer(epoch))
+                .computeIfAbsent(epoch.getEpoch(), unused -> new Transfer(epoch, 0))
                 .unsentShards
                 .or(shards);
     }
@@ -274,7 +286,8 @@ final class ReplicaWriter {
                                             epoch.parent(),
                                             epoch.watermark(),
                                             blocks)
-                                    .withCommonCommit(epoch.commonCommit()));
+                                    .withCommonCommit(epoch.commonCommit())
+                                    .withLaneState(epoch.kind(), epoch.laneCommit(), transfer.verificationToken));
             byteCounter.increment((double) byteCount);
         }
         return true;

@@ -7,6 +7,7 @@ import io.keylane.engine.output.Publisher;
 import io.keylane.engine.replay.MissedEpochReader;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -44,6 +45,7 @@ final class Attempt {
     private final Map<String, AlignmentTracker> alignments = new TreeMap<>();
 
     private final boolean isWarmUp;
+    private final EpochClock clock;
     private long triggeredEpoch;
     private long completedEpoch;
 
@@ -92,6 +94,8 @@ final class Attempt {
         reporter = new AttemptReporter(this, components, context.job());
         completedEpoch = assignment.parent().epoch();
         triggeredEpoch = completedEpoch;
+        clock = new EpochClock(
+                context.environment().getMainLoop(), () -> triggeredEpoch, () -> completedEpoch, this::triggerEpochs);
     }
 
     /** Starts the takeover and the exchange. Input for the tasks is queued until {@link #startTasks}. */
@@ -130,7 +134,7 @@ final class Attempt {
         next.workers().forEach(worker -> context.environment().getTransport().registerEndpoint(worker.endpoint()));
         components.lane.addContinuation(next.attempt(), parent.epoch());
         components.padding.close();
-        completeEpochs(parent.epoch());
+        recordCommit(parent.epoch());
         components.collector.restageEpochs(next.attempt(), parent);
         getExchange(0).raiseCommittedEpochs(vector::getWorkerEpoch);
         if (!getExchange(0).tryReplacePeer(next, new MissedEpochReader(next, workerIndex, components.outboxReader))) {
@@ -162,12 +166,18 @@ final class Attempt {
         components.groups.forEach(TaskGroup::start);
     }
 
-    /** {@code isNowStopping} comes from the newest directive, which {@code directive} need not be. */
-    void applyDirective(ControlMessage.WorkerDirective directive, boolean isNowStopping) {
+    /** {@code directive} need not be the {@code newest} one. */
+    void applyDirective(ControlMessage.WorkerDirective directive, ControlMessage.WorkerDirective newest) {
         // Sources pause before the trigger, so that the last checkpoint covers all that they have read.
-        isStopping = isNowStopping;
+        isStopping = newest.isStopping();
         components.publisher.setStopping(isStopping);
         components.stager.raiseCommonCommit(directive.completed());
+        if (clock.setSchedule(newest.schedule())) {
+            onReportChanged.run();
+        }
+        if (directive.permitsLaneCommits()) {
+            components.commits.permitCommits();
+        }
         isReplayHeld &= directive.holdsReplay();
         if (components.replay != null && directive.permitsSecondPass()) {
             components.replay.permitSecondPass();
@@ -184,14 +194,18 @@ final class Attempt {
         }
         updatePause();
         if (directive.completed().attempt() == getNumber()) {
-            completeEpochs(directive.getCommittedEpoch(workerIndex));
+            recordCommit(directive.getCommittedEpoch(workerIndex));
             getExchange(0).raiseCommittedEpochs(directive::getCommittedEpoch);
         }
         if (!directive.sourceWatermarks().isEmpty()) {
             components.tasks.forEach(task -> task.raiseSourceWatermarks(directive.sourceWatermarks()));
         }
         getExchange(0).alignEpochs(isReplaying ? directive.triggeredEpoch() : directive.alignedEpoch());
-        triggerEpochs(directive.triggeredEpoch());
+        if (directive.schedule() == null) {
+            triggerEpochs(directive.triggeredEpoch());
+        } else {
+            clock.catchUpWith(directive.triggeredEpoch());
+        }
     }
 
     /** A stop pauses the sources, but not the replay. */
@@ -213,6 +227,23 @@ final class Attempt {
         }
     }
 
+    /** Raft has committed {@code epoch}. A seal may have adopted epochs whose quorum the lane has not seen. */
+    private void recordCommit(long epoch) {
+        components.commits.recordJobWideCommit(epoch);
+        components.collector.discardAcknowledgments(epoch);
+        completeEpochs(Math.min(epoch, components.collector.getNextEpoch() - 1));
+        commitByQuorum();
+    }
+
+    private void commitByQuorum() {
+        long epoch = components.commits.findCommittableEpoch(components.collector.getNextEpoch() - 1);
+        if (epoch > completedEpoch) {
+            components.stager.announceLaneCommit(epoch);
+            getExchange(0).announceLaneCommit(epoch);
+            completeEpochs(epoch);
+        }
+    }
+
     private void completeEpochs(long epoch) {
         if (epoch > completedEpoch) {
             completedEpoch = epoch;
@@ -222,6 +253,7 @@ final class Attempt {
             components.tasks.forEach(task -> task.completeCheckpoint(completedEpoch));
             components.publisher.completeCheckpoint(completedEpoch);
             recordVisibleEpoch();
+            clock.closeDueEpochs();
         }
     }
 
@@ -248,8 +280,16 @@ final class Attempt {
         return triggeredEpoch;
     }
 
+    long getCommittedEpoch() {
+        return completedEpoch;
+    }
+
+    long getReportNumber() {
+        return clock.getReportNumber();
+    }
+
     boolean needsCheckpoint() {
-        return requestedEpoch > triggeredEpoch;
+        return !clock.isRunning() && requestedEpoch > triggeredEpoch;
     }
 
     @Nullable
@@ -276,6 +316,7 @@ final class Attempt {
     /** Ends the attempt. {@code onTaskClosed} runs later, once per task; their number is returned. */
     int close(Runnable onTaskClosed) {
         isClosed = true;
+        clock.setSchedule(null);
         components.close(onTaskClosed);
         return components.tasks.size();
     }
@@ -284,7 +325,7 @@ final class Attempt {
         components.collector.addCheckpoint(localIndex, checkpoint);
     }
 
-    private void handleDurableEpoch(List<TaskCheckpoint> checkpoints) {
+    private void handleDurableEpoch(EpochKind kind, List<TaskCheckpoint> checkpoints) {
         long epoch = checkpoints.get(0).epoch();
         components.phases.recordStep(PhaseRecorder.Step.DURABLE, epoch);
         if (checkpoints.stream().allMatch(checkpoint -> checkpoint.watermark() == Timer.END_OF_INPUT_MILLIS)) {
@@ -293,7 +334,11 @@ final class Attempt {
         components.publisher.addEpoch(
                 epoch, checkpoints.stream().map(TaskCheckpoint::outbox).toList());
         updatePause();
-        onReportChanged.run();
+        commitByQuorum();
+        // No one waits for the report of an epoch that the lane has closed and committed by itself.
+        if (kind != EpochKind.LANE || !clock.isRunning()) {
+            onReportChanged.run();
+        }
     }
 
     private void recordVisibleEpoch() {
@@ -318,7 +363,11 @@ final class Attempt {
     void requestTrigger() {
         if (requestedEpoch <= triggeredEpoch) {
             requestedEpoch = triggeredEpoch + 1;
-            onReportChanged.run();
+            if (clock.isRunning()) {
+                clock.closeEpochEarly();
+            } else {
+                onReportChanged.run();
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import io.keylane.engine.replay.ExchangeLog;
 import io.keylane.engine.replay.ExchangeReplay;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.Environment;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class AttemptComponents {
     final Publisher publisher;
     final EpochStager stager;
     final EpochPadding padding = new EpochPadding();
+    final LaneCommits commits;
     final EpochCollector collector;
     final PhaseRecorder phases;
 
@@ -67,7 +70,7 @@ final class AttemptComponents {
             int workerIndex,
             RelayFactory relays,
             Publisher.Listener publisherListener,
-            Consumer<List<TaskCheckpoint>> onDurableEpoch,
+            BiConsumer<EpochKind, List<TaskCheckpoint>> onDurableEpoch,
             Runnable onReplaySent,
             AttemptHost host) {
         this.assignment = assignment;
@@ -164,11 +167,13 @@ final class AttemptComponents {
                     onReplaySent);
             exchanges.get(0).connectReplay(replay::scheduleRecords, replay::recordBarrier);
         }
+        commits = new LaneCommits(publisher::recordStagedEpoch);
         collector = new EpochCollector(
                 tasks.size(),
                 assignment,
                 stager,
-                exchanges.get(0)::takeCursorLags,
+                commits,
+                exchanges.get(0)::takeClosedEpoch,
                 replay == null ? () -> ExchangeReplay.Progress.NONE : replay::takeProgress,
                 onDurableEpoch,
                 host.onReportChanged());

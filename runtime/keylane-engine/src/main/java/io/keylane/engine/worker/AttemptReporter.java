@@ -46,7 +46,9 @@ final class AttemptReporter {
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null),
-                components.publisher.describeOutage());
+                components.publisher.describeOutage(),
+                attempt.getCommittedEpoch(),
+                attempt.getReportNumber());
     }
 
     private boolean hasTaskInState(SourceState state) {

@@ -1,19 +1,24 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.exchange.ClosedEpoch;
 import io.keylane.engine.replay.ExchangeReplay;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.format.CommitRecord;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,17 +31,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class EpochCollector {
     private final EpochStager stager;
+    private final LaneCommits commits;
     private final boolean isElastic;
     private final AcknowledgmentThrottle throttle = new AcknowledgmentThrottle();
-    private final Supplier<int[]> takeCursorLags;
+    private final Supplier<ClosedEpoch> takeClosedEpoch;
     private final Supplier<ExchangeReplay.Progress> takeReplayProgress;
-    private final Consumer<List<TaskCheckpoint>> onDurable;
+    private final BiConsumer<EpochKind, List<TaskCheckpoint>> onDurable;
     private final Runnable onRestaged;
     private final List<ArrayDeque<TaskCheckpoint>> checkpointsByTask = new ArrayList<>();
     private final List<EpochAcknowledgment> acknowledgments = new ArrayList<>();
 
-    /** The positions of each acknowledgment, with the identities that it omits. */
-    private final ArrayDeque<List<SourcePosition>> acknowledgedPositions = new ArrayDeque<>();
+    /** By uncommitted epoch, its positions with the identities that its acknowledgment omits. */
+    private final NavigableMap<Long, List<SourcePosition>> acknowledgedPositions = new TreeMap<>();
 
     private long nextStagedEpoch;
     private long nextEpoch;
@@ -57,14 +63,16 @@ final class EpochCollector {
             int taskCount,
             ControlMessage.Assignment assignment,
             EpochStager stager,
-            Supplier<int[]> takeCursorLags,
+            LaneCommits commits,
+            Supplier<ClosedEpoch> takeClosedEpoch,
             Supplier<ExchangeReplay.Progress> takeReplayProgress,
-            Consumer<List<TaskCheckpoint>> onDurable,
+            BiConsumer<EpochKind, List<TaskCheckpoint>> onDurable,
             Runnable onRestaged) {
         this.onRestaged = onRestaged;
         this.stager = stager;
         this.onDurable = onDurable;
-        this.takeCursorLags = takeCursorLags;
+        this.takeClosedEpoch = takeClosedEpoch;
+        this.commits = commits;
         this.takeReplayProgress = takeReplayProgress;
         isElastic = assignment.isElastic();
         nextStagedEpoch = assignment.parent().epoch() + 1;
@@ -106,7 +114,8 @@ final class EpochCollector {
                 moved.summary(),
                 lags,
                 new long[0],
-                List.of());
+                List.of(),
+                EpochKind.JOB_WIDE);
     }
 
     private static EpochAcknowledgment getMovedAcknowledgment(ControlMessage.Assignment assignment) {
@@ -131,9 +140,15 @@ final class EpochCollector {
 
     void completeCheckpoint(long epoch) {
         stager.completeCheckpoint(epoch);
+        while (!acknowledgedPositions.isEmpty() && acknowledgedPositions.firstKey() <= epoch) {
+            completedPositions = acknowledgedPositions.pollFirstEntry().getValue();
+        }
+    }
+
+    /** Raft has recorded the commit of {@code epoch}, so reports omit the earlier acknowledgments. */
+    void discardAcknowledgments(long epoch) {
         while (!acknowledgments.isEmpty() && acknowledgments.get(0).epoch() <= epoch) {
             committedAcknowledgment = acknowledgments.remove(0);
-            completedPositions = acknowledgedPositions.removeFirst();
         }
     }
 
@@ -175,43 +190,63 @@ final class EpochCollector {
     }
 
     private void stageEpoch(List<TaskCheckpoint> checkpoints) {
+        long epoch = nextStagedEpoch++;
+        ClosedEpoch closed = takeClosedEpoch.get();
+        EpochKind kind = commits.addStagedEpoch(epoch, closed.kind());
+        EpochAcknowledgment acknowledgment = createAcknowledgment(checkpoints, kind, closed.cursorLags());
         List<Segment> segments = new ArrayList<>();
         checkpoints.forEach(checkpoint -> segments.addAll(checkpoint.segments()));
+        if (commits.isPermitted()) {
+            Segment first = segments.get(0);
+            var record = new CommitRecord(acknowledgment, commits.listPendingJobWideEpochs());
+            segments.set(0, new Segment(first.shard(), first.entries(), record.prependTo(first.outbox())));
+        }
         List<TaskCheckpoint> remainders =
                 checkpoints.stream().map(TaskCheckpoint::withoutSegments).toList();
         stager.stageEpoch(
-                nextStagedEpoch++,
+                epoch,
+                kind,
                 checkpoints.stream()
                         .mapToLong(TaskCheckpoint::expiryWatermark)
                         .min()
                         .orElseThrow(),
                 segments,
-                placementVersion -> acknowledgeEpoch(remainders, placementVersion));
+                placementVersion ->
+                        acknowledgeEpoch(acknowledgment.withPlacementVersion(placementVersion), remainders));
     }
 
-    private void acknowledgeEpoch(List<TaskCheckpoint> checkpoints, int placementVersion) {
-        durableEpoch = checkpoints.get(0).epoch();
-        if (durableEpoch < nextEpoch) {
-            acknowledgments.replaceAll(
-                    former -> former.epoch() == durableEpoch ? former.withPlacementVersion(placementVersion) : former);
-            onRestaged.run();
-            return;
-        }
-        List<SourcePosition> positions =
-                checkpoints.stream().flatMap(part -> part.positions().stream()).toList();
-        acknowledgedPositions.addLast(positions);
+    private EpochAcknowledgment createAcknowledgment(
+            List<TaskCheckpoint> checkpoints, EpochKind kind, int[] cursorLags) {
         ExchangeReplay.Progress replay = takeReplayProgress.get();
-        acknowledgments.add(new EpochAcknowledgment(
-                nextEpoch++,
-                placementVersion,
-                positions.stream().map(position -> position.withIdentity("")).toList(),
+        return new EpochAcknowledgment(
+                checkpoints.get(0).epoch(),
+                0,
+                checkpoints.stream()
+                        .flatMap(part -> part.positions().stream())
+                        .map(position -> position.withIdentity(""))
+                        .toList(),
                 checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray(),
                 TaskCheckpoint.combineSummaries(checkpoints)
                         .addRecordCounts(replay.skippedCounts())
                         .addRecordCounts(inheritedCounts),
-                takeCursorLags.get(),
+                cursorLags,
                 isReplayCommitted ? new long[0] : replay.positions(),
-                replay.deferredKeys()));
-        onDurable.accept(checkpoints);
+                replay.deferredKeys(),
+                kind);
+    }
+
+    private void acknowledgeEpoch(EpochAcknowledgment acknowledgment, List<TaskCheckpoint> checkpoints) {
+        durableEpoch = acknowledgment.epoch();
+        if (durableEpoch < nextEpoch) {
+            acknowledgments.replaceAll(former -> former.epoch() == durableEpoch ? acknowledgment : former);
+            onRestaged.run();
+            return;
+        }
+        nextEpoch++;
+        acknowledgedPositions.put(
+                durableEpoch,
+                checkpoints.stream().flatMap(part -> part.positions().stream()).toList());
+        acknowledgments.add(acknowledgment);
+        onDurable.accept(acknowledgment.kind(), checkpoints);
     }
 }

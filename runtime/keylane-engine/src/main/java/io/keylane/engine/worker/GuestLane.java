@@ -51,10 +51,10 @@ final class GuestLane {
         }
     }
 
-    void applyDirective(ControlMessage.WorkerDirective directive, boolean isStopping) {
+    void applyDirective(ControlMessage.WorkerDirective directive, ControlMessage.WorkerDirective newest) {
         if (attempt != null && offsetReporter != null) {
-            attempt.applyDirective(directive, isStopping);
-            offsetReporter.reportPositions(attempt.takeCompletedPositions(), isStopping);
+            attempt.applyDirective(directive, newest);
+            offsetReporter.reportPositions(attempt.takeCompletedPositions(), newest.isStopping());
         }
     }
 

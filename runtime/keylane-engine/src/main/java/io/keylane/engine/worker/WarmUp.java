@@ -84,25 +84,26 @@ final class WarmUp {
         }
         report.acknowledgments()
                 .forEach(acknowledgment -> completed = new CheckpointId(attemptNumber, acknowledgment.epoch()));
-        attempt.applyDirective(
-                new ControlMessage.WorkerDirective(
-                        0,
-                        0,
-                        attemptNumber,
-                        completed.epoch() + 1,
-                        completed,
-                        false,
-                        0,
-                        "",
-                        0,
-                        new int[0],
-                        false,
-                        false,
-                        false,
-                        Map.of(),
-                        false,
-                        new int[0]),
-                false);
+        var directive = new ControlMessage.WorkerDirective(
+                0,
+                0,
+                attemptNumber,
+                completed.epoch() + 1,
+                completed,
+                false,
+                0,
+                "",
+                0,
+                new int[0],
+                false,
+                false,
+                false,
+                Map.of(),
+                false,
+                new int[0],
+                false,
+                null);
+        attempt.applyDirective(directive, directive);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }
 

@@ -28,7 +28,7 @@ final class ExchangeInboxTest implements ExchangeReceiver {
         closeEpoch(LOCAL, 1);
         assertThat(events).isEmpty();
         closeEpoch(REMOTE, 1);
-        assertThat(inbox.takeCursorLags()).isEmpty();
+        assertThat(inbox.takeClosedEpoch().cursorLags()).isEmpty();
         events.clear();
     }
 
@@ -39,7 +39,7 @@ final class ExchangeInboxTest implements ExchangeReceiver {
         inbox.raiseCommittedEpochs(worker -> 2);
 
         assertThat(events).containsExactly("barrier 2", "chunk in 3");
-        assertThat(inbox.takeCursorLags()).containsExactly(0, 1);
+        assertThat(inbox.takeClosedEpoch().cursorLags()).containsExactly(0, 1);
     }
 
     @Test
@@ -53,7 +53,7 @@ final class ExchangeInboxTest implements ExchangeReceiver {
         inbox.addFinishedBytes(0, 0, REMOTE, PendingBytes.countChunk(createChunk(2)));
         closeEpoch(LOCAL, 2);
         assertThat(events).containsExactly("chunk in 2", "chunk in 2", "barrier 2");
-        assertThat(inbox.takeCursorLags()).containsExactly(0, -1);
+        assertThat(inbox.takeClosedEpoch().cursorLags()).containsExactly(0, -1);
     }
 
     @Test

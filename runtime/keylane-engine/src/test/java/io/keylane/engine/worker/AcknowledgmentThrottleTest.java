@@ -2,6 +2,7 @@ package io.keylane.engine.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
@@ -35,7 +36,15 @@ final class AcknowledgmentThrottleTest {
         var positions = Collections.nCopies(positionCount, new SourcePosition("files", 0, "", 0, 0));
         List<EpochAcknowledgment> acknowledgments = LongStream.of(epochs)
                 .mapToObj(epoch -> new EpochAcknowledgment(
-                        epoch, 1, positions, new long[0], EpochSummary.EMPTY, new int[0], new long[0], List.of()))
+                        epoch,
+                        1,
+                        positions,
+                        new long[0],
+                        EpochSummary.EMPTY,
+                        new int[0],
+                        new long[0],
+                        List.of(),
+                        EpochKind.JOB_WIDE))
                 .toList();
         return throttle.selectAcknowledgments(acknowledgments).stream()
                 .map(EpochAcknowledgment::epoch)

@@ -4,6 +4,7 @@ import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.LaneSchedule;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage;
@@ -24,6 +25,10 @@ final class ScriptedCoordinator implements MessageHandler {
     CheckpointId completed = CheckpointId.INITIAL;
     boolean isStopping;
     long historyId;
+    boolean isElastic;
+    boolean permitsLaneCommits;
+    long alignedEpoch;
+    LaneSchedule schedule;
 
     /** If not null, task 0 also gets a second partition, which begins at this boundary. */
     PartitionBoundary boundary;
@@ -75,7 +80,7 @@ final class ScriptedCoordinator implements MessageHandler {
                 boundary == null
                         ? Map.of()
                         : Map.of("input", new AlignmentPlan(List.of(boundary), false, MergeProgress.INITIAL)),
-                false,
+                isElastic,
                 null,
                 null,
                 null);
@@ -121,14 +126,16 @@ final class ScriptedCoordinator implements MessageHandler {
                                 isStopping,
                                 historyId,
                                 assignment.jobInstanceId(),
-                                0,
+                                alignedEpoch,
                                 new int[0],
                                 false,
                                 false,
                                 false,
                                 Map.of(),
                                 false,
-                                new int[0]));
+                                new int[0],
+                                permitsLaneCommits,
+                                schedule));
                 sendMessage(senderName, assignment);
             }
         }

@@ -185,7 +185,7 @@ class WorkerTest {
         // A source waits for a first frame of each peer. This one lets worker-0 send records before the assignment.
         ExchangeMessage.Frame first = frames.get(0);
         var peer = new ExchangeMessage.Sender(first.sender().jobId(), 1, 1, 0);
-        network.deliverMessage("worker-1", "worker-0", new ExchangeMessage.Frame(peer, 0, 0, first.element(), 0, 0));
+        network.deliverMessage("worker-1", "worker-0", new ExchangeMessage.Frame(peer, 0, 0, first.element(), 0, 0, 0));
         cluster.runFor(SETTLE_TIME);
         assertThat(frames).hasSizeGreaterThan(1);
         network.healPartitions();
@@ -223,7 +223,9 @@ class WorkerTest {
                         false,
                         Map.of(),
                         false,
-                        new int[0]));
+                        new int[0],
+                        false,
+                        null));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);
@@ -264,7 +266,9 @@ class WorkerTest {
                                 false,
                                 Map.of(),
                                 false,
-                                new int[0]));
+                                new int[0],
+                                false,
+                                null));
         coordinator.historyId = 7;
         coordinator.triggeredEpoch = 1;
         cluster.runFor(SETTLE_TIME);

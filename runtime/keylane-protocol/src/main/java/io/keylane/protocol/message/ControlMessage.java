@@ -8,6 +8,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DeclaredSource;
 import io.keylane.protocol.DeferredOutput;
 import io.keylane.protocol.DiskUsage;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.EventTimeState;
@@ -15,6 +16,7 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.KnownLeads;
+import io.keylane.protocol.LaneSchedule;
 import io.keylane.protocol.LaneTable;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Measurements;
@@ -258,10 +260,19 @@ public sealed interface ControlMessage extends Message {
             EpochSummary summary,
             int[] cursorLags,
             long[] replayPositions,
-            List<LogReplay.DeferredKey> deferredKeys) {
+            List<LogReplay.DeferredKey> deferredKeys,
+            EpochKind kind) {
         public EpochAcknowledgment withPlacementVersion(int version) {
             return new EpochAcknowledgment(
-                    epoch, version, positions, taskWatermarks, summary, cursorLags, replayPositions, deferredKeys);
+                    epoch,
+                    version,
+                    positions,
+                    taskWatermarks,
+                    summary,
+                    cursorLags,
+                    replayPositions,
+                    deferredKeys,
+                    kind);
         }
 
         public WorkerEpoch toWorkerEpoch() {
@@ -291,6 +302,8 @@ public sealed interface ControlMessage extends Message {
      * @param outputFailure why it publishes nothing more, although its tasks continue; see {@link AttemptRole#DEFERRING_COMMAND}
      * @param backfillFailure why a task has suspended a source of a backfill, for display
      * @param writerOutage the failure after which it reopens a stream, for display; otherwise empty
+     * @param committedEpoch its last epoch that it knows to be committed. A later acknowledgment waits for a Raft entry
+     * @param reportNumber that of its {@link LaneSchedule}, or 0 if it has none
      */
     record WorkerReport(
             String jobName,
@@ -313,7 +326,9 @@ public sealed interface ControlMessage extends Message {
             boolean isCaughtUp,
             @Nullable Failure outputFailure,
             @Nullable Failure backfillFailure,
-            String writerOutage)
+            String writerOutage,
+            long committedEpoch,
+            long reportNumber)
             implements ControlMessage {}
 
     /** Follows each report of a worker that runs a second lane. */
@@ -538,6 +553,9 @@ public sealed interface ControlMessage extends Message {
      * @param sourceWatermarks for each source with a boundary ahead, the highest watermark of a partition at {@code completed}
      * @param permitsSecondPass whether the first pass of the {@link LogReplay} is committed
      * @param resumedFlows those whose sources may run although {@code isReplaying}
+     * @param permitsLaneCommits once true, the unaligned epochs that a lane stages in this attempt commit by their storage quorum.
+     *     {@code completed} and {@code workerLeads} are then only the recorded part of the commits
+     * @param schedule null while the leader triggers each epoch; taken from the same directive as {@code isStopping}
      */
     record WorkerDirective(
             long term,
@@ -555,7 +573,9 @@ public sealed interface ControlMessage extends Message {
             boolean holdsReplay,
             Map<String, Long> sourceWatermarks,
             boolean permitsSecondPass,
-            int[] resumedFlows)
+            int[] resumedFlows,
+            boolean permitsLaneCommits,
+            @Nullable LaneSchedule schedule)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);
@@ -637,6 +657,7 @@ public sealed interface ControlMessage extends Message {
      * @param pins checkpoints that must stay readable; a pin first appears together with its checkpoint's completion
      * @param expiryLimit at {@code completed}, correct replicas differ in no entry that is live at this watermark
      * @param shardLeads see {@link ShardCommits}
+     * @param shardFences by shard, the lowest attempt that may stage; empty if that is {@code attempt} for all
      */
     record StorageJobDirective(
             int jobId,
@@ -645,7 +666,8 @@ public sealed interface ControlMessage extends Message {
             long publishedEpoch,
             List<CheckpointId> pins,
             long expiryLimit,
-            int[] shardLeads) {
+            int[] shardLeads,
+            int[] shardFences) {
         public ShardCommits getCommits() {
             return new ShardCommits(completed, shardLeads);
         }

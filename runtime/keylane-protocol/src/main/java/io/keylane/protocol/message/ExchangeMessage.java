@@ -57,6 +57,7 @@ public sealed interface ExchangeMessage extends Message {
      *
      * @param receivedFrameCount the frames that the sender has received from the receiver of this one
      * @param committedCursor the receiver's last epoch whose records the sender has committed; 0 if all epochs are aligned
+     * @param committedEpoch the last epoch that the sender has committed by its own quorum, or 0
      */
     record Frame(
             Sender sender,
@@ -64,6 +65,7 @@ public sealed interface ExchangeMessage extends Message {
             long sequenceNumber,
             StreamElement element,
             int receiverIndex,
-            long committedCursor)
+            long committedCursor,
+            long committedEpoch)
             implements ExchangeMessage {}
 }

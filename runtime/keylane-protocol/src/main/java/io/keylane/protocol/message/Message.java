@@ -14,6 +14,7 @@ public sealed interface Message
                 ReplicaReport,
                 RunMessage,
                 ScrubMessage,
+                SealMessage,
                 StorageMessage {
     default TrafficClass getTrafficClass() {
         return TrafficClass.REQUEST;

@@ -9,10 +9,10 @@ import io.keylane.api.serialization.MalformedBytesException;
  *
  * <p>A field that a receiver may ignore needs no new version. Any other change raises {@code highest}, and is used only
  * with peers that have negotiated it. Nodes can be upgraded one at a time only if a release supports the highest version
- * of its predecessor. Version 5 excludes 4, whose nodes would ignore fields that keep results correct.
+ * of its predecessor. Version 6 excludes 5, whose nodes would ignore fields that keep results correct.
  */
 public record ProtocolVersions(int lowest, int highest) {
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(5, 5);
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(6, 6);
 
     /** Version 1 has a checksum of its message formats instead of {@code highest}. */
     public static ProtocolVersions read(ByteReader reader) {

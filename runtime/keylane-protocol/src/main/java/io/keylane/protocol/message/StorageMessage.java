@@ -1,6 +1,7 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,9 @@ public sealed interface StorageMessage extends Message {
      * @param watermark the lowest of the worker's tasks; a shard's watermark is the maximum over its applied segments
      * @param positionChecksum the writer's, of {@code checkpoint}, {@code parent} and {@code watermark}
      * @param commonCommit a checkpoint that all shards have committed, for a node that the coordinators do not reach
+     * @param laneCommit a checkpoint that these shards have committed; null unless the lane commits by its quorum
+     * @param verificationToken the node's token that the writer had last received when it first staged this epoch, or 0. The epoch
+     *     then follows all that the node had acknowledged before it chose that token
      */
     record StageRequest(
             Client client,
@@ -88,7 +92,10 @@ public sealed interface StorageMessage extends Message {
             long watermark,
             List<SegmentBlock> blocks,
             int positionChecksum,
-            @Nullable CheckpointId commonCommit)
+            @Nullable CheckpointId commonCommit,
+            EpochKind kind,
+            @Nullable CheckpointId laneCommit,
+            long verificationToken)
             implements StorageMessage {
         public StageRequest(
                 Client client,
@@ -105,11 +112,40 @@ public sealed interface StorageMessage extends Message {
                     watermark,
                     blocks,
                     PayloadChecksums.computeForPosition(checkpoint, parent, watermark),
-                    null);
+                    null,
+                    EpochKind.JOB_WIDE,
+                    null,
+                    0);
         }
 
         public StageRequest withCommonCommit(CheckpointId commit) {
-            return new StageRequest(client, requestId, checkpoint, parent, watermark, blocks, positionChecksum, commit);
+            return new StageRequest(
+                    client,
+                    requestId,
+                    checkpoint,
+                    parent,
+                    watermark,
+                    blocks,
+                    positionChecksum,
+                    commit,
+                    kind,
+                    laneCommit,
+                    verificationToken);
+        }
+
+        public StageRequest withLaneState(EpochKind newKind, @Nullable CheckpointId newLaneCommit, long newToken) {
+            return new StageRequest(
+                    client,
+                    requestId,
+                    checkpoint,
+                    parent,
+                    watermark,
+                    blocks,
+                    positionChecksum,
+                    commonCommit,
+                    newKind,
+                    newLaneCommit,
+                    newToken);
         }
 
         public List<Segment> decodeSegments() {
@@ -127,9 +163,22 @@ public sealed interface StorageMessage extends Message {
     /**
      * States that this replica holds the segments of {@code durableShards} at {@code checkpoint}, and all their
      * ancestors, durably. The request's other shards are not acknowledged, though a later response may list them.
+     *
+     * @param verificationToken random, and renewed whenever the node may have lost a logged segment; 0 leaves the last one valid
      */
-    record StageResponse(Client client, long requestId, CheckpointId checkpoint, Status status, int[] durableShards)
+    record StageResponse(
+            Client client,
+            long requestId,
+            CheckpointId checkpoint,
+            Status status,
+            int[] durableShards,
+            long verificationToken)
             implements StorageMessage {
+        public StageResponse(
+                Client client, long requestId, CheckpointId checkpoint, Status status, int[] durableShards) {
+            this(client, requestId, checkpoint, status, durableShards, 0);
+        }
+
         @Override
         public TrafficClass getTrafficClass() {
             return TrafficClass.BULK;

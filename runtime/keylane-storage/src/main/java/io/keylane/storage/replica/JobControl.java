@@ -42,7 +42,7 @@ public final class JobControl {
         this.context = context;
         this.job = job;
         latestDirective = new StorageJobDirective(
-                job.getJobId(), 0, CheckpointId.INITIAL, 0, List.of(), Long.MIN_VALUE, new int[0]);
+                job.getJobId(), 0, CheckpointId.INITIAL, 0, List.of(), Long.MIN_VALUE, new int[0], new int[0]);
     }
 
     /** {@code isLatest} says that no directive with a higher term and sequence number has arrived. */

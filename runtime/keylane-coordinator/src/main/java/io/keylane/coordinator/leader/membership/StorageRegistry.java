@@ -433,7 +433,8 @@ public final class StorageRegistry {
                 job.recoveryPoint().getDeletableEpoch(),
                 job.pins(),
                 job.recoveryPoint().getEventTime().getComparisonLimit(),
-                job.recoveryPoint().computeShardLeads());
+                job.recoveryPoint().computeShardLeads(),
+                new int[0]);
     }
 
     /** Omits a job whose last commit lacks its backup, unless full disks prevent that: they need directives to trim their logs. */

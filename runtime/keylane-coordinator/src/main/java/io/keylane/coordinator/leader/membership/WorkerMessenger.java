@@ -110,7 +110,9 @@ public final class WorkerMessenger {
                         job != null && job.isReplayHeld(),
                         job == null ? Map.of() : computeSourceWatermarks(job),
                         job != null && job.permitsSecondReplayPass(),
-                        job == null ? new int[0] : job.listResumedFlows()));
+                        job == null ? new int[0] : job.listResumedFlows(),
+                        false,
+                        null));
     }
 
     private static Map<String, Long> computeSourceWatermarks(JobRecord job) {
