@@ -229,6 +229,8 @@ class LocalRecoveryScenarioTest extends Scenario {
                 directive.holdsReplay(),
                 directive.sourceWatermarks(),
                 directive.permitsSecondPass(),
-                new int[0]);
+                new int[0],
+                false,
+                null);
     }
 }

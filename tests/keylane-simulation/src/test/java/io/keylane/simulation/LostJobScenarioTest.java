@@ -452,7 +452,9 @@ final class LostJobScenarioTest {
                 false,
                 Map.of(),
                 false,
-                new int[0]);
+                new int[0],
+                false,
+                null);
         cluster.simulation.getNetwork().deliverMessage("coordinator-0", "worker-0", directive);
     }
 
