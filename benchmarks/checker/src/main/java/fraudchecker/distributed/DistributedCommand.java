@@ -15,6 +15,7 @@ import fraudchecker.distributed.report.DigestComparison;
 import fraudchecker.distributed.report.IntervalSummary;
 import fraudchecker.distributed.report.IntervalTable;
 import fraudchecker.distributed.report.RunLogs;
+import fraudchecker.distributed.report.TimeTable;
 import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.TopicOptions;
 import fraudchecker.kafka.Topics;
@@ -91,6 +92,21 @@ public final class DistributedCommand {
         return 0;
     }
 
+    @Command(name = "check", description = "Checks a workload and its stages, and prints the index at which they end.")
+    int checkStages(
+            @Mixin WorkloadOptions workloadOptions,
+            @Option(names = "--stage-events", required = true, description = "As for generate; once per stage.")
+                    List<Long> eventCounts)
+            throws IOException {
+        Workload workload = workloadOptions.loadWorkload();
+        long endIndex = 0;
+        for (long eventCount : eventCounts) {
+            endIndex = StageTopic.computeEndIndex(workload, endIndex, eventCount);
+        }
+        System.out.println(endIndex);
+        return 0;
+    }
+
     @Command(
             name = "generate",
             description = "Sends one share of a stage. Start all shares together; share 0 sets the schedule.")
@@ -161,12 +177,16 @@ public final class DistributedCommand {
         return 0;
     }
 
-    @Command(name = "await", description = "Waits until a generator has announced a stage.")
+    @Command(name = "await", description = "Waits until the topics exist, and a generator has announced a stage.")
     int awaitStage(
             @Mixin TopicOptions topicOptions,
-            @Option(names = "--stage", required = true, description = "Its name.") String name) {
+            @Option(names = "--stage", description = "Its name. Default: waits only for the topics.") @Nullable
+                    String name) {
         try (StageTopic stages = new StageTopic(topicOptions.getTopics())) {
-            stages.waitUntilAnnounced(name);
+            stages.waitUntilTopicsExist();
+            if (name != null) {
+                stages.waitUntilAnnounced(name);
+            }
         }
         return 0;
     }
@@ -184,7 +204,7 @@ public final class DistributedCommand {
 
     @Command(
             name = "sample",
-            description = "Logs this host's CPU time, traffic and disk operations, until it is killed.")
+            description = "Logs this host's CPU time, stalls, traffic and disk operations, until it is killed.")
     int sampleHost(
             @Option(names = "--host", required = true, description = "A name that no other host has.") String host,
             @Option(names = "--role", required = true, description = "The group of hosts in the report.") String role,
@@ -197,6 +217,7 @@ public final class DistributedCommand {
                     Path outputDirectory)
             throws IOException {
         HostSampler sampler = new HostSampler(host, role, pidDirectory);
+        sampler.startStallProbe();
         long epochSecond = Clocks.getEpochMicros() / 1_000_000;
         try (var log = new LogFile<>(outputDirectory, HostEntry.class, host + "-" + epochSecond)) {
             for (; ; epochSecond++) {
@@ -251,6 +272,10 @@ public final class DistributedCommand {
             IntervalTable table = new IntervalTable(logs, workload);
             summaries.keySet().forEach(table::addColumn);
             System.out.println(table.formatText());
+            for (String interval :
+                    intervals != null ? intervals : logs.listMeasuredIntervals(workload, warmUpSeconds)) {
+                System.out.println("\n" + new TimeTable(logs, interval).formatText() + "\n");
+            }
         } else {
             report.put("intervals", summaries);
         }

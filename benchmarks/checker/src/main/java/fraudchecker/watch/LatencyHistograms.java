@@ -19,6 +19,13 @@ public record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
         return new WatchReport.Latencies(summarizeHistogram(hotCard), summarizeHistogram(otherCards));
     }
 
+    public WatchReport.@Nullable Percentiles summarizeAllCards() {
+        Histogram sum = otherCards.copy();
+        sum.setAutoResize(true);
+        sum.add(hotCard);
+        return summarizeHistogram(sum);
+    }
+
     /** Omits the empty histograms. */
     public static <K> Map<K, WatchReport.Percentiles> summarizeHistograms(Map<K, Histogram> histograms) {
         Map<K, WatchReport.Percentiles> summaries = new LinkedHashMap<>();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +17,13 @@ import java.util.stream.IntStream;
 public final class HostSampler {
     private static final long MS_PER_CLOCK_TICK = 10;
     private static final long SECTOR_BYTES = 512;
+    private static final int THREAD_SAMPLE_SECONDS = 5;
 
     private final String host;
     private final String role;
     private final Path pidDirectory;
+    private final ThreadSampler threads = new ThreadSampler();
+    private final StallProbe stalls = new StallProbe();
     private Map<String, Long> lastCounters = Map.of();
     private Map<ProcessHandle, Long> lastCpuMs = Map.of();
 
@@ -29,16 +33,30 @@ public final class HostSampler {
         this.pidDirectory = pidDirectory;
     }
 
+    public void startStallProbe() {
+        stalls.start();
+    }
+
     /** Returns the increase since the previous call. A counter or process that is new starts at its present value. */
     public HostEntry takeSample(long epochSecond) throws IOException {
         Map<String, Long> counters = readCounters();
+        counters.put("stalled_ms", stalls.getStalledMs());
         Map<String, Long> increases = new TreeMap<>();
         counters.forEach((name, value) -> increases.put(name, value - lastCounters.getOrDefault(name, value)));
         lastCounters = counters;
-        return new HostEntry(host, role, epochSecond, increases, sampleProcesses());
+        List<ProcessHandle> measuredProcesses = new ArrayList<>();
+        Map<String, Long> processCpuMs = sampleProcesses(measuredProcesses);
+        return new HostEntry(
+                host,
+                role,
+                epochSecond,
+                increases,
+                processCpuMs,
+                epochSecond % THREAD_SAMPLE_SECONDS == 0 ? threads.takeSample(measuredProcesses) : Map.of());
     }
 
-    private Map<String, Long> sampleProcesses() throws IOException {
+    /** Adds the processes that are not those of the measurement itself to {@code measuredProcesses}. */
+    private Map<String, Long> sampleProcesses(List<ProcessHandle> measuredProcesses) throws IOException {
         Map<ProcessHandle, Long> cpuMs = new HashMap<>();
         Map<String, Long> increases = new TreeMap<>();
         try (var files = Files.newDirectoryStream(pidDirectory, "*.pid")) {
@@ -48,6 +66,9 @@ public final class HostSampler {
                 findProcess(file)
                         .ifPresent(process -> process.info().totalCpuDuration().ifPresent(time -> {
                             cpuMs.put(process, time.toMillis());
+                            if (!name.equals("sample") && !name.equals("scrape")) {
+                                measuredProcesses.add(process);
+                            }
                             increases.merge(
                                     name,
                                     time.toMillis() - lastCpuMs.getOrDefault(process, time.toMillis()),
@@ -83,13 +104,12 @@ public final class HostSampler {
                 Long.parseLong(tcp.get(1)[List.of(tcp.get(0)).indexOf("RetransSegs")]));
         String[] cpu = statistics.get(0);
         // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
-        counters.put(
-                "busy_cpu_ms",
-                IntStream.of(1, 2, 3, 6, 7)
-                                .mapToLong(column -> Long.parseLong(cpu[column]))
-                                .sum()
-                        * MS_PER_CLOCK_TICK);
-        counters.put("stolen_cpu_ms", Long.parseLong(cpu[8]) * MS_PER_CLOCK_TICK);
+        counters.put("busy_cpu_ms", sumCpuMs(cpu, 1, 2, 3, 6, 7));
+        counters.put("user_cpu_ms", sumCpuMs(cpu, 1, 2));
+        counters.put("kernel_cpu_ms", sumCpuMs(cpu, 3, 6, 7));
+        counters.put("idle_cpu_ms", sumCpuMs(cpu, 4));
+        counters.put("iowait_cpu_ms", sumCpuMs(cpu, 5));
+        counters.put("stolen_cpu_ms", sumCpuMs(cpu, 8));
         // Tunnels and bridges count traffic twice, so only the busiest interface is used.
         for (String[] row : readRows("/proc/net/dev")) {
             if (row.length == 17 && row[1].matches("\\d+") && !row[0].equals("lo")) {
@@ -104,9 +124,17 @@ public final class HostSampler {
                 counters.merge("disk_read_bytes", Long.parseLong(row[5]) * SECTOR_BYTES, Long::sum);
                 counters.merge("disk_writes", Long.parseLong(row[7]), Long::sum);
                 counters.merge("disk_written_bytes", Long.parseLong(row[9]) * SECTOR_BYTES, Long::sum);
+                counters.merge("disk_busy_ms", Long.parseLong(row[12]), Long::sum);
             }
         }
         return counters;
+    }
+
+    private static long sumCpuMs(String[] row, int... columns) {
+        return IntStream.of(columns)
+                        .mapToLong(column -> Long.parseLong(row[column]))
+                        .sum()
+                * MS_PER_CLOCK_TICK;
     }
 
     private static List<String[]> readRows(String file) throws IOException {

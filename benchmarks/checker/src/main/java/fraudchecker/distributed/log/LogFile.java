@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A log whose entries are readable while it is being written, so that a report needs no process to end. */
@@ -28,15 +29,21 @@ public final class LogFile<T> implements AutoCloseable {
 
     /** Returns the entries of all logs of {@code type} below {@code directories}, without a partly written last line. */
     public static <T> List<T> readEntries(List<Path> directories, Class<T> type) throws IOException {
+        return readLines(directories, getPrefix(type), SUFFIX, line -> Json.parseValue(Utf8.encodeText(line), type));
+    }
+
+    static <T> List<T> readLines(List<Path> directories, String prefix, String suffix, Function<String, T> parseLine)
+            throws IOException {
         List<T> entries = new ArrayList<>();
         for (Path directory : directories) {
             try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path file :
-                        paths.filter(path -> isLogOf(path, type)).sorted().toList()) {
+                for (Path file : paths.filter(path -> hasName(path, prefix, suffix))
+                        .sorted()
+                        .toList()) {
                     String text = Files.readString(file);
                     text.substring(0, text.lastIndexOf('\n') + 1)
                             .lines()
-                            .forEach(line -> entries.add(Json.parseValue(Utf8.encodeText(line), type)));
+                            .forEach(line -> entries.add(parseLine.apply(line)));
                 }
             }
         }
@@ -53,9 +60,9 @@ public final class LogFile<T> implements AutoCloseable {
         writer.close();
     }
 
-    private static boolean isLogOf(Path path, Class<?> type) {
+    private static boolean hasName(Path path, String prefix, String suffix) {
         String name = String.valueOf(path.getFileName());
-        return name.startsWith(getPrefix(type)) && name.endsWith(SUFFIX);
+        return name.startsWith(prefix) && name.endsWith(suffix);
     }
 
     private static String getPrefix(Class<?> type) {

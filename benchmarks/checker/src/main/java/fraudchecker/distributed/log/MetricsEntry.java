@@ -3,8 +3,8 @@ package fraudchecker.distributed.log;
 import java.util.Map;
 
 /**
- * One scrape of a node's Prometheus metrics, which {@code benchmarks/scenario} writes.
+ * One scrape of a node's Prometheus metrics, which {@code benchmarks/scrape} writes.
  *
- * @param values by {@code name{label=value,...}}, summed over tasks
+ * @param values by {@code name{label=value,...}}, without zeros. Most are summed over tasks.
  */
 public record MetricsEntry(String host, String role, long epochSecond, Map<String, Double> values) {}

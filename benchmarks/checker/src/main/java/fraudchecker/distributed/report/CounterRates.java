@@ -2,6 +2,7 @@ package fraudchecker.distributed.report;
 
 import fraudchecker.distributed.log.MetricsEntry;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -24,6 +25,16 @@ final class CounterRates {
         return rates.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
                 .mapToDouble(Double::doubleValue)
                 .sum();
+    }
+
+    /** Returns the sums of one counter by the value of its first label, which is {@code label}. */
+    Map<String, Double> groupRates(String name, String label) {
+        String prefix = name + "{" + label + "=";
+        Map<String, Double> sums = new TreeMap<>();
+        rates.subMap(prefix, prefix + Character.MAX_VALUE)
+                .forEach((series, rate) ->
+                        sums.merge(series.substring(prefix.length()).split("[,}]", 2)[0], rate, Double::sum));
+        return sums;
     }
 
     /** Returns the mean of a timer in milliseconds, or NaN if it has recorded nothing. */

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scores that became visible in an interval, and the resources that all hosts used in it.
@@ -21,6 +22,7 @@ import org.HdrHistogram.Histogram;
 public record IntervalSummary(
         long seconds,
         long eventsPerSecond,
+        WatchReport.@Nullable Percentiles allLatencyMs,
         WatchReport.Latencies latencyMs,
         Map<Integer, WatchReport.Percentiles> partitionLatencyMs,
         long longestPartitionGapMs,
@@ -36,8 +38,7 @@ public record IntervalSummary(
     /** The entries are those of an interval of {@code seconds}. */
     public static IntervalSummary summarizeEntries(
             long seconds, List<WatchEntry> watchEntries, List<HostEntry> hostEntries) {
-        LatencyHistograms latencies = new LatencyHistograms(WatchEntry.SIGNIFICANT_DIGITS);
-        watchEntries.forEach(entry -> entry.addLatenciesTo(latencies));
+        LatencyHistograms latencies = mergeLatencies(watchEntries);
         long eventCount =
                 latencies.hotCard().getTotalCount() + latencies.otherCards().getTotalCount();
         Map<String, Long> cpuMs = sumByName(hostEntries.stream().map(HostEntry::processCpuMs));
@@ -53,12 +54,19 @@ public record IntervalSummary(
         return new IntervalSummary(
                 seconds,
                 eventCount / seconds,
+                latencies.summarizeAllCards(),
                 latencies.summarizeLatencies(),
                 summarizePartitions(watchEntries),
                 watchEntries.stream().mapToLong(WatchEntry::longestGapMs).max().orElse(0),
                 cores,
                 systemCpuMs == 0 ? 0 : eventCount * 1000 / systemCpuMs,
                 hosts);
+    }
+
+    static LatencyHistograms mergeLatencies(List<WatchEntry> entries) {
+        LatencyHistograms latencies = new LatencyHistograms(WatchEntry.SIGNIFICANT_DIGITS);
+        entries.forEach(entry -> entry.addLatenciesTo(latencies));
+        return latencies;
     }
 
     /** Returns the p99 of the partition at {@code quantile}, by ascending p99, or NaN if there was no score. */

@@ -1,5 +1,6 @@
 package fraudchecker.distributed.report;
 
+import fraudchecker.distributed.log.EpochEntry;
 import fraudchecker.distributed.log.MetricsEntry;
 import fraudchecker.distributed.log.Stage;
 import fraudchecker.watch.WatchReport.Percentiles;
@@ -12,14 +13,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 
 /** The figures of a run as text, with one column per interval. benchmarks/README.md describes the rows. */
 public final class IntervalTable {
-    private static final String PHASE_TIMER = "keylane_job_checkpoint_phase_seconds";
-    private static final List<String> PHASES = List.of("barrier", "drain", "staging", "commit", "publication");
+    private static final String PHASE_TIMER = "keylane_worker_epoch_phase_seconds";
 
     private final RunLogs logs;
     private final Workload workload;
@@ -41,21 +39,22 @@ public final class IntervalTable {
         addCell("p50 ms", getLatency(summary, Percentiles::p50));
         addCell("p99 ms", getLatency(summary, Percentiles::p99));
         addCell("p99.9 ms", getLatency(summary, Percentiles::p999));
+        Percentiles hotCard = summary.latencyMs().hotCard();
+        addCell("hot card's p99 ms", hotCard == null ? Double.NaN : hotCard.p99());
         addCell("median partition's p99 ms", summary.selectPartitionP99(0.5));
         addCell("worst partition's p99 ms", summary.selectPartitionP99(1));
         addCell("longest gap ms", (double) summary.longestPartitionGapMs());
         addWindowLatencies(interval);
         List<MetricsEntry> metrics = logs.listMetrics(interval);
-        CounterRates coordinatorRates = new CounterRates(metrics, "coordinator");
-        for (String phase : PHASES) {
-            addCell("mean " + phase + " ms", coordinatorRates.computeMeanMillis(PHASE_TIMER, "{phase=" + phase));
+        CounterRates workerRates = new CounterRates(metrics, "worker");
+        for (String phase : EpochEntry.PHASES) {
+            addCell("mean " + phase + " ms", workerRates.computeMeanMillis(PHASE_TIMER, "{phase=" + phase));
         }
         addCell("events/CPU-second", (double) summary.eventsPerCpuSecond());
         summary.processCores().forEach((process, cores) -> addCell("cores: " + process, cores));
         addCell(
                 "worker bytes/event to nodes",
-                new CounterRates(metrics, "worker").sumRates("keylane_transport_sent_bytes_total")
-                        / summary.eventsPerSecond());
+                workerRates.sumRates("keylane_transport_sent_bytes_total") / summary.eventsPerSecond());
         addStorageCells(summary, metrics);
         summary.hosts().forEach((role, usage) -> {
             addCell(role + " hosts: cores", usage.sum().getOrDefault("busy_cpu_ms", 0L) / 1e3);
@@ -122,13 +121,9 @@ public final class IntervalTable {
                 workload.job().windowMs());
     }
 
-    /** Returns the higher of the hot card's and the other cards' latency, or NaN if there was no score. */
+    /** Returns the latency of all scores, or NaN if there was no score. */
     private static double getLatency(IntervalSummary summary, ToDoubleFunction<Percentiles> percentile) {
-        return Stream.of(summary.latencyMs().hotCard(), summary.latencyMs().otherCards())
-                .filter(Objects::nonNull)
-                .mapToDouble(percentile)
-                .max()
-                .orElse(Double.NaN);
+        return summary.allLatencyMs() == null ? Double.NaN : percentile.applyAsDouble(summary.allLatencyMs());
     }
 
     private void addCell(String rowName, double value) {

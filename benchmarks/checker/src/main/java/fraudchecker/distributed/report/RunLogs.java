@@ -1,5 +1,6 @@
 package fraudchecker.distributed.report;
 
+import fraudchecker.distributed.log.EpochEntry;
 import fraudchecker.distributed.log.HostEntry;
 import fraudchecker.distributed.log.LogFile;
 import fraudchecker.distributed.log.MetricsEntry;
@@ -33,6 +34,7 @@ public final class RunLogs {
     private final NavigableMap<Long, List<WatchEntry>> watchEntries;
     private final NavigableMap<Long, List<HostEntry>> hostEntries;
     private final NavigableMap<Long, List<MetricsEntry>> metricsEntries;
+    private final List<EpochEntry> epochEntries;
     private final Map<String, Stage> stages = new LinkedHashMap<>();
 
     public RunLogs(List<Path> directories) throws IOException {
@@ -40,6 +42,7 @@ public final class RunLogs {
         watchEntries = indexBySecond(LogFile.readEntries(directories, WatchEntry.class), WatchEntry::epochSecond);
         hostEntries = indexBySecond(LogFile.readEntries(directories, HostEntry.class), HostEntry::epochSecond);
         metricsEntries = indexBySecond(LogFile.readEntries(directories, MetricsEntry.class), MetricsEntry::epochSecond);
+        epochEntries = EpochEntry.readEntries(directories);
         flattenEntries(watchEntries)
                 .forEach(entry -> entry.stages().forEach(stage -> stages.putIfAbsent(stage.name(), stage)));
         if (stages.isEmpty()) {
@@ -60,8 +63,7 @@ public final class RunLogs {
         }
         List<String> intervals = new ArrayList<>();
         for (Stage stage : stages.values()) {
-            long seconds =
-                    (stage.getScheduledEpochMicros(stage.endIndex()) + 999_999) / 1_000_000 - getStartSecond(stage);
+            long seconds = getEndSecond(stage) - getStartSecond(stage);
             for (long start = 0; start < seconds; ) {
                 long end = Math.min(seconds, start < warmUpSeconds ? warmUpSeconds : start + maxSeconds);
                 intervals.add(stage.name() + ":" + start + "-" + end);
@@ -69,6 +71,15 @@ public final class RunLogs {
             }
         }
         return intervals;
+    }
+
+    /** Returns each stage after the preload as one interval, without its first {@code warmUpSeconds}. */
+    public List<String> listMeasuredIntervals(Workload workload, int warmUpSeconds) {
+        return stages.values().stream()
+                .filter(stage -> stage.endIndex() > workload.getPreloadEventCount())
+                .filter(stage -> getEndSecond(stage) - getStartSecond(stage) > warmUpSeconds)
+                .map(stage -> stage.name() + ":" + warmUpSeconds + "-" + (getEndSecond(stage) - getStartSecond(stage)))
+                .toList();
     }
 
     /** {@code interval} has the form STAGE:START-END, in seconds since the stage's start. */
@@ -79,6 +90,26 @@ public final class RunLogs {
 
     List<MetricsEntry> listMetrics(Interval interval) {
         return flattenEntries(metricsEntries.subMap(interval.startSecond(), interval.endSecond()));
+    }
+
+    List<HostEntry> listSamples(Interval interval) {
+        return flattenEntries(hostEntries.subMap(interval.startSecond(), interval.endSecond()));
+    }
+
+    List<EpochEntry> listEpochs() {
+        return epochEntries;
+    }
+
+    /** An interval that reaches the end of its stage includes the scores that became visible after it. */
+    List<WatchEntry> listScores(Interval interval) {
+        long nextStageSecond = stages.values().stream()
+                .mapToLong(RunLogs::getStartSecond)
+                .filter(second -> second >= interval.endSecond())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return flattenEntries(watchEntries.subMap(
+                interval.startSecond(),
+                interval.endSecond() < getEndSecond(interval.stage()) ? interval.endSecond() : nextStageSecond));
     }
 
     Interval parseInterval(String interval) {
@@ -130,6 +161,10 @@ public final class RunLogs {
 
     private static long getStartSecond(Stage stage) {
         return stage.startEpochMicros() / 1_000_000;
+    }
+
+    private static long getEndSecond(Stage stage) {
+        return (stage.getScheduledEpochMicros(stage.endIndex()) + 999_999) / 1_000_000;
     }
 
     private static String formatPercentiles(WatchReport.@Nullable Percentiles percentiles) {

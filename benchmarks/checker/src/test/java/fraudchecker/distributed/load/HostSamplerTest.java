@@ -25,9 +25,10 @@ class HostSamplerTest {
             Thread.onSpinWait();
         }
 
-        HostEntry entry = sampler.takeSample(1);
+        HostEntry entry = sampler.takeSample(5);
         assertThat(entry.processCpuMs().get("worker"))
                 .isBetween(100L, process.info().totalCpuDuration().orElseThrow().toMillis());
-        assertThat(entry.counters()).containsKeys("busy_cpu_ms", "stolen_cpu_ms");
+        assertThat(entry.counters()).containsKeys("busy_cpu_ms", "stolen_cpu_ms", "kernel_cpu_ms");
+        assertThat(entry.threads().values()).anyMatch(time -> time.runMs() > 0);
     }
 }

@@ -14,10 +14,22 @@ class IntervalSummaryTest {
     @Test
     void sumsCpuTimeOverHostsAndMergesPercentiles() {
         List<HostEntry> hosts = List.of(
-                new HostEntry("a", "compute", 0, Map.of("sent_bytes", 600L), Map.of("worker", 1500L, "sample", 900L)),
-                new HostEntry("a", "compute", 1, Map.of("sent_bytes", 200L), Map.of("worker", 500L)),
-                new HostEntry("b", "compute", 0, Map.of("sent_bytes", 100L), Map.of("worker", 1000L, "storage", 1000L)),
-                new HostEntry("c", "kafka", 0, Map.of(), Map.of("broker", 4000L)));
+                new HostEntry(
+                        "a",
+                        "compute",
+                        0,
+                        Map.of("sent_bytes", 600L),
+                        Map.of("worker", 1500L, "sample", 900L),
+                        Map.of()),
+                new HostEntry("a", "compute", 1, Map.of("sent_bytes", 200L), Map.of("worker", 500L), Map.of()),
+                new HostEntry(
+                        "b",
+                        "compute",
+                        0,
+                        Map.of("sent_bytes", 100L),
+                        Map.of("worker", 1000L, "storage", 1000L),
+                        Map.of()),
+                new HostEntry("c", "kafka", 0, Map.of(), Map.of("broker", 4000L), Map.of()));
 
         IntervalSummary summary = IntervalSummary.summarizeEntries(
                 2,
