@@ -115,6 +115,7 @@ final class AdminRoutes {
             int limit = query.containsKey("limit")
                     ? parseNumber(query, "limit", Integer::parseInt)
                     : DEFAULT_CHECKPOINT_LIMIT;
+            awaitResult(callLeader(leader -> leader.awaitRecord(query.get("job"))), BACKUP_TIMEOUT);
             return callLeader(leader -> leader.listCheckpoints(query.get("job"), after, limit));
         });
         addJobRoute(
@@ -142,6 +143,10 @@ final class AdminRoutes {
         addJobRoute(
                 "GET", "/recovery-point", query -> callLeader(leader -> leader.describeCheckpoint(query.get("job"))));
         addConfirmedRoute("GET", "/output", query -> callLeader(leader -> leader.describeOutput(query.get("job"))));
+        addConfirmedRoute(
+                "POST",
+                "/imports/seal-job",
+                query -> callLeader(leader -> leader.describeOutput(query.get("job"), true)));
         context.addAdminRoute("POST", "/pins", this::pinCheckpoint);
         addConfirmedRoute(
                 "POST",

@@ -12,8 +12,12 @@ public record KnownLeads(CheckpointId common, long leadSum, List<ShardCommit> la
     /** A checkpoint that one shard has committed. */
     public record ShardCommit(int shard, CheckpointId checkpoint) {}
 
+    public boolean hasLaterDirective(ShardCommits commits) {
+        return common.equals(commits.common()) ? leadSum > commits.sumLeads() : common.isAfter(commits.common());
+    }
+
     public boolean isAfter(ShardCommits commits) {
-        return (common.equals(commits.common()) ? leadSum > commits.sumLeads() : common.isAfter(commits.common()))
+        return hasLaterDirective(commits)
                 || laterCommits.stream()
                         .anyMatch(later -> later.checkpoint().isAfter(commits.getCommit(later.shard())));
     }

@@ -6,14 +6,8 @@ package io.keylane.protocol;
  *
  * @param maxOpenEpochCount a lane closes no epoch while it has this many uncommitted ones
  * @param epochLimit the last epoch that a lane may close
- * @param reportNumber a lane reports at once when this changes, and repeats it in its reports
  * @param cutEpoch the next {@link EpochKind#CUT}, or 0
  * @param cutTimeoutNanos how long that epoch may wait for other lanes
  */
 public record LaneSchedule(
-        long intervalNanos,
-        int maxOpenEpochCount,
-        long epochLimit,
-        long reportNumber,
-        long cutEpoch,
-        long cutTimeoutNanos) {}
+        long intervalNanos, int maxOpenEpochCount, long epochLimit, long cutEpoch, long cutTimeoutNanos) {}

@@ -231,6 +231,7 @@ class LocalRecoveryScenarioTest extends Scenario {
                 directive.permitsSecondPass(),
                 new int[0],
                 false,
-                null);
+                null,
+                0);
     }
 }

@@ -454,7 +454,8 @@ final class LostJobScenarioTest {
                 false,
                 new int[0],
                 false,
-                null);
+                null,
+                0);
         cluster.simulation.getNetwork().deliverMessage("coordinator-0", "worker-0", directive);
     }
 

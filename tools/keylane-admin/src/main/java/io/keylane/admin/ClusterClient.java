@@ -152,6 +152,13 @@ public final class ClusterClient {
         requestStop("/imports/stop-job", timeout);
     }
 
+    /** Like {@link #describeOutput}, but first ends the commits of the job's lanes, which the result would otherwise omit. */
+    public OutputResponse sealJobForImport() {
+        return withRetryTimeout(retryTimeout.plus(BACKUP_TIMEOUT))
+                .callLeader(leader ->
+                        client.postJson(leader.target(), "/imports/seal-job", jobParameters, OutputResponse.class));
+    }
+
     /** Waits for as long as a leader may wait for a backup of the job. */
     public OutputResponse describeOutput() {
         return withRetryTimeout(retryTimeout.plus(BACKUP_TIMEOUT))

@@ -50,6 +50,9 @@ final class AttemptScheduler {
 
     private static final long MERGE_PROGRESS_INTERVAL_MILLIS = 5000;
 
+    /** Off until the simulation passes with it; see journal/lane-commits.md. */
+    private static final boolean HAS_LANE_COMMITS = Boolean.getBoolean("keylane.lane-commits");
+
     final RescalePolicy rescaling;
     final WorkerExclusions exclusions;
     private final LeaderContext context;
@@ -172,6 +175,9 @@ final class AttemptScheduler {
         if (restartCause == null && !advanceHandover(job, tracker, cause)) {
             return null;
         }
+        if (job.mayHaveUnrecordedCommits()) {
+            return new Change.StartSeal();
+        }
         List<WorkerRegistration> registrations = getRegistrations(rescaling.selectWorkers(job));
         boolean isCommand = workers.findReplayTool(job) != null;
         Failure inputFailure = isCommand ? null : new PositionPlanner(job, registrations).findFailure();
@@ -192,18 +198,20 @@ final class AttemptScheduler {
         if (reusedSource != null) {
             return createFailureHalt(job, tracker, reusedSource);
         }
+        Attempt started = context.settings.checkpoints().mode().isElastic(attempt)
+                ? attempt.withElasticEpochs(
+                        registrations.get(0).exchangeFingerprint(),
+                        registrations.get(0).listSourceNames(),
+                        registrations.stream().allMatch(WorkerRegistration::hasLocalRecovery))
+                : attempt;
         return new StartAttempt(
-                context.settings.checkpoints().mode().isElastic(attempt)
-                        ? attempt.withElasticEpochs(
-                                registrations.get(0).exchangeFingerprint(),
-                                registrations.get(0).listSourceNames(),
-                                registrations.stream().allMatch(WorkerRegistration::hasLocalRecovery))
-                        : attempt,
+                started,
                 CatalogPlanner.planCatalog(job, attempt, schemas, context.environment.getEpochMillis()),
                 tracker.declineAll(job, "The attempt ended: " + cause),
                 exclusions.listUnrecordedIncidents(job),
                 true,
-                isCommand);
+                isCommand,
+                HAS_LANE_COMMITS && started.isElastic() && started.lanes() == null);
     }
 
     /** Returns the record of a merge that has found its end or has run for another interval, or null. */
@@ -318,7 +326,7 @@ final class AttemptScheduler {
         return exclusions.listIncidents(job).stream()
                 .map(StoredIncident::description)
                 .findFirst()
-                .orElse(null);
+                .orElse(job.hasSeal() ? Objects.requireNonNullElse(findHandoverCause(job), "it was sealed") : null);
     }
 
     private boolean areWorkersReady(JobRecord job) {

@@ -37,6 +37,18 @@ final class CommitLogger {
             if (!job.attempt().alignments().isEmpty()) {
                 LOG.info("In job='{}', {}", job.name(), AlignmentDiagnosis.describeAlignments(job));
             }
+        } else if (change instanceof Change.StartSeal) {
+            LOG.info(
+                    "Sealing attempt={} of job='{}' at recorded checkpoint={}",
+                    job.attempt().number(),
+                    job.name(),
+                    job.getCompleted());
+        } else if (change instanceof Change.FinishSeal) {
+            LOG.info(
+                    "Sealed attempt={} of job='{}' at checkpoint={}",
+                    job.attempt().number(),
+                    job.name(),
+                    job.getCompleted());
         } else if (change instanceof Change.RestoreJob) {
             LOG.warn(
                     "The log had lost commits of job='{}'; restored it at checkpoint={} from a storage node's backup",

@@ -9,6 +9,7 @@ import io.keylane.coordinator.leader.checkpoint.CheckpointInterval;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.checkpoint.CommittedOffsets;
 import io.keylane.coordinator.leader.checkpoint.IdleInput;
+import io.keylane.coordinator.leader.checkpoint.LaneRecorder;
 import io.keylane.coordinator.leader.checkpoint.PartialCommitTimer;
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.leader.checkpoint.StopRequests;
@@ -18,6 +19,8 @@ import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.leader.membership.WorkerMessenger;
 import io.keylane.coordinator.leader.membership.WorkerRegistry;
 import io.keylane.coordinator.leader.membership.WorkerSession;
+import io.keylane.coordinator.leader.seal.AttemptSeal;
+import io.keylane.coordinator.leader.seal.SealRequests;
 import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
@@ -29,6 +32,7 @@ import io.keylane.coordinator.state.Change.StartAttempt;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.LaneCommitState;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.coordinator.state.StoredCheckpoint;
@@ -38,10 +42,10 @@ import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.SealMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -58,6 +62,9 @@ final class JobController {
     /** The command that restores a job from its backup has the partitions and formats twice. */
     private static final int MAX_START_BYTES = ReplicatedLog.MAX_COMMAND_BYTES * 2 / 5;
 
+    /** If all workers are lost and no command waits, they have this time to return to their attempt. */
+    private static final Duration SEAL_DELAY = Duration.ofSeconds(5);
+
     final String jobName;
     final WorkerRegistry workers;
     final AttemptScheduler scheduler;
@@ -68,6 +75,8 @@ final class JobController {
     final JobBackups backups;
     final ShardMonitor shards;
     final IncidentRecorder incidents;
+    final AttemptSeal seal;
+    final SealRequests sealRequests;
     final CommittedOffsets committedOffsets = new CommittedOffsets();
 
     /** Is completed by the leader, which drops this controller with the job. */
@@ -81,6 +90,7 @@ final class JobController {
     private final PlacementScheduler placements;
     private final LogLossDetector logLoss;
     private final PartialCommitTimer partialCommits;
+    private final LaneRecorder recorder;
     private final StopRequests stopRequests = new StopRequests();
     private final IdleInput idleInput = new IdleInput();
     private @Nullable CheckpointTracker tracker;
@@ -94,6 +104,9 @@ final class JobController {
     /** Until this time of the main loop, lookups need aligned checkpoints. */
     private long alignmentDeadlineNanos;
 
+    /** When the attempt last had all its workers. */
+    private long intactNanos;
+
     /** {@code isImportRequested} also covers an import whose job is not yet created. */
     JobController(LeaderContext context, StorageRegistry storage, String jobName, BooleanSupplier isImportRequested) {
         this.isImportRequested = isImportRequested;
@@ -104,6 +117,10 @@ final class JobController {
         this.workers = new WorkerRegistry(context);
         this.scheduler = new AttemptScheduler(context, workers, storage);
         this.pins = new PinLeases(context);
+        this.seal = new AttemptSeal(context, storage);
+        this.sealRequests = new SealRequests(context.clock);
+        this.recorder = new LaneRecorder(context);
+        this.intactNanos = context.clock.getNanos();
         this.partialCommits = new PartialCommitTimer(context.environment.getMainLoop(), this::update);
         this.interval = new CheckpointInterval(context.settings.checkpoints());
         this.scheduledIntervalNanos = interval.getNanos();
@@ -163,6 +180,42 @@ final class JobController {
         update();
     }
 
+    /** Completes when the recovery point covers all that the lanes have committed so far. */
+    CompletableFuture<Boolean> awaitRecord() {
+        JobRecord job = findJob();
+        if (job == null || !job.mayHaveUnrecordedCommits() || job.lifecycle() instanceof Lifecycle.LogLost) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> result = recorder.addRequest(job);
+        broadcastDirectives(job);
+        update();
+        return result;
+    }
+
+    /**
+     * Precedes an answer with the recovery point of an attempt that has lost a worker, or that {@code isEnded} by the caller. Commands repeat a
+     * request after the {@link IllegalStateException}.
+     */
+    void requireSeal(boolean isEnded) {
+        JobRecord job = findJob();
+        if (job == null || job.lifecycle() instanceof Lifecycle.LogLost) {
+            return;
+        }
+        if (isEnded || job.hasSeal() || workers.findLostWorker(job.attempt()) != null) {
+            sealRequests.addRequest(job);
+        }
+        if (sealRequests.isPending(job) && !sealRequests.isOverdue(job)) {
+            throw new IllegalStateException(
+                    "The leader is recovering the last commits of job='%s' from the storage nodes".formatted(jobName));
+        }
+    }
+
+    void handleSealResponse(String nodeName, SealMessage response) {
+        if (seal.handleResponse(nodeName, response)) {
+            update();
+        }
+    }
+
     void handleRegistration(WorkerRegistration registration, boolean isReplayTool) {
         WorkerSession session = workers.handleRegistration(registration, isReplayTool);
         update();
@@ -186,6 +239,7 @@ final class JobController {
                 messenger.repeatAssignment(session, job);
             } else {
                 needsUpdate = getTracker(job).handleReport(workerIndex, report, job) || !session.isAdmitted;
+                needsUpdate |= recorder.collectAnswers(getTracker(job));
                 schedulePartialCommit(job);
                 if (report.placementVersion() < job.placement().version()) {
                     messenger.sendPlacement(workerName, job);
@@ -253,6 +307,7 @@ final class JobController {
             scheduler.recordPhaseStart();
         }
         pins.handleCommit(job, change);
+        updateSchedule(job);
         // Storage goes first, so that replicas know of a pin before a read floor makes them apply a later checkpoint.
         storage.broadcastDirectives(change instanceof CreateJob || change instanceof ChangePlacement);
         broadcastDirectives(job);
@@ -266,6 +321,7 @@ final class JobController {
         }
         partialCommits.cancel();
         skips.failRequests(cause);
+        recorder.failRequests(cause);
         if (deletion != null) {
             deletion.completeExceptionally(cause);
         }
@@ -281,10 +337,16 @@ final class JobController {
             departedWorkers.forEach(session -> incidents.recordDeparture(session, job));
             scheduler.exclusions.updateExclusions(job, getTracker(job));
             pins.refuseRequests(job, !workers.getAdmitted().isEmpty());
+            intactNanos = workers.findLostWorker(job.attempt()) == null ? context.clock.getNanos() : intactNanos;
+            seal.update(job);
+            recorder.completeRequests(job);
+            if (updateSchedule(job)) {
+                broadcastDirectives(job);
+            }
         }
         long revision = job == null ? 0 : job.revision();
         if (revision != proposedRevision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal())) {
-            Change change = job == null ? planCreation() : planChange(job);
+            Change change = job == null ? planCreation() : prependSeal(job, planChange(job));
             if (change != null && !mayHideRecordChange(change)) {
                 proposedRevision = revision;
                 proposalNanos = context.clock.getNanos();
@@ -295,10 +357,35 @@ final class JobController {
             return;
         }
         if (job.lifecycle().isActive()) {
-            triggerCheckpoint(job);
+            if (!job.hasSeal() && recorder.findSchedule() == null) {
+                triggerCheckpoint(job);
+            }
         } else if (!(job.lifecycle() instanceof Lifecycle.BackingOff) && !needsRenewedStop(job)) {
             answerRequests(job);
         }
+    }
+
+    /** Returns whether the lanes have just got a schedule. */
+    private boolean updateSchedule(JobRecord job) {
+        if (!job.permitsLaneCommits() || needsAlignedCheckpoint(job)) {
+            recorder.withdrawSchedule();
+            return false;
+        }
+        boolean isNew = recorder.findSchedule() == null;
+        recorder.updateSchedule(job, getTracker(job), interval.getNanos());
+        return isNew;
+    }
+
+    /** The next update derives {@code change} again, from the result of the seal. */
+    private @Nullable Change prependSeal(JobRecord job, @Nullable Change change) {
+        return change instanceof Change.JobUpdate update && update.needsSeal() && job.mayHaveUnrecordedCommits()
+                ? planSeal(job)
+                : change;
+    }
+
+    /** A seal in a log with lost entries would refuse the backup that has them. */
+    private @Nullable Change planSeal(JobRecord job) {
+        return storage.hasHeardBackupHolders(job) ? new Change.StartSeal() : null;
     }
 
     private boolean mayHideRecordChange(Change change) {
@@ -349,37 +436,76 @@ final class JobController {
         // A step that the log takes before the holders of the backup have reported could diverge from lost ones.
         // At most the last checkpoint lacks a backup, so the status can show the one before it.
         boolean mayAdvance = storage.hasHeardBackupHolders(job) && !context.barrier.isAwaitingAck(job.jobId());
-        return Stream.<Supplier<@Nullable Change>>of(
-                        () -> planLogLoss(job, checkpoints),
-                        () -> planKeyGroupFailure(job, checkpoints),
-                        () -> scheduler.planFailure(job, checkpoints),
-                        incidents::planChange,
-                        this::planDeletion,
-                        () -> edits.hasEditor() ? null : skips.planSkip(job),
-                        () -> needsRenewedStop(job) ? planRenewedStop(job) : null,
-                        () -> edits.planEdit(job, checkpoints),
-                        () -> planStopOfBlockedReplay(job, checkpoints),
-                        () -> edits.isHoldingAttempt(job)
-                                        || (job.lifecycle() instanceof Lifecycle.StoppedForImport
-                                                && isImportRequested.getAsBoolean())
-                                ? null
-                                : scheduler.planAttempt(job, checkpoints, isStopRequested()),
-                        () -> mayAdvance ? placements.planPlacement(job) : null,
-                        () -> pins.planChange(job),
-                        () -> mayAdvance && job.lifecycle().isActive()
-                                ? scheduler.planMergeProgress(job, checkpoints)
-                                : null,
-                        () -> mayAdvance
-                                        && job.lifecycle().isActive()
-                                        && !(edits.hasEditor()
-                                                && job.recoveryPoint().isAligned())
-                                ? planCheckpoint(job, checkpoints)
-                                : null,
-                        () -> scheduler.planLossRecord(job))
-                .map(Supplier::get)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+        if (job.isInPhase(LaneCommitState.Phase.SEALING)) {
+            return selectChange(
+                    () -> planLogLoss(job, checkpoints),
+                    incidents::planChange,
+                    this::planDeletion,
+                    () -> mayAdvance ? seal.planFinish(job, checkpoints) : null,
+                    () -> mayAdvance ? placements.planPlacement(job) : null,
+                    () -> pins.planChange(job),
+                    () -> scheduler.planLossRecord(job));
+        }
+        return selectChange(
+                () -> planLogLoss(job, checkpoints),
+                () -> planKeyGroupFailure(job, checkpoints),
+                () -> scheduler.planFailure(job, checkpoints),
+                incidents::planChange,
+                this::planDeletion,
+                () -> planRequestedSeal(job),
+                () -> edits.hasEditor() ? null : skips.planSkip(job),
+                () -> needsRenewedStop(job) ? planRenewedStop(job) : null,
+                () -> edits.planEdit(job, checkpoints),
+                () -> planStopOfBlockedReplay(job, checkpoints),
+                () -> planStopAfterSeal(job, checkpoints),
+                () -> edits.isHoldingAttempt(job)
+                                || ((job.lifecycle() instanceof Lifecycle.StoppedForImport
+                                                || sealRequests.hasRequest(job))
+                                        && isImportRequested.getAsBoolean())
+                        ? null
+                        : scheduler.planAttempt(job, checkpoints, isStopRequested()),
+                () -> mayAdvance ? placements.planPlacement(job) : null,
+                () -> pins.planChange(job),
+                () -> mayAdvance && job.lifecycle().isActive() ? scheduler.planMergeProgress(job, checkpoints) : null,
+                () -> mayAdvance
+                                && job.permitsCheckpoints()
+                                && !(edits.hasEditor()
+                                        && job.recoveryPoint().isAligned()
+                                        && !checkpoints.hasUnrecordedCommit(job))
+                        ? planCheckpoint(job, checkpoints)
+                        : null,
+                () -> scheduler.planLossRecord(job));
+    }
+
+    @SafeVarargs
+    private static @Nullable Change selectChange(Supplier<@Nullable Change>... planners) {
+        for (Supplier<@Nullable Change> planner : planners) {
+            Change change = planner.get();
+            if (change != null) {
+                return change;
+            }
+        }
+        return null;
+    }
+
+    /** Without another worker, no next attempt asks for the seal. */
+    private @Nullable Change planRequestedSeal(JobRecord job) {
+        if (!job.permitsLaneCommits()) {
+            return null;
+        }
+        boolean isAwaited = recorder.hasRequest()
+                || pins.hasRequest()
+                || stopRequests.hasRequest()
+                || edits.hasEditor()
+                || isImportRequested.getAsBoolean();
+        boolean isDue = workers.findLostWorker(job.attempt()) != null
+                && (isAwaited || context.clock.hasElapsed(intactNanos, SEAL_DELAY));
+        return isDue || sealRequests.hasRequest(job) ? planSeal(job) : null;
+    }
+
+    /** If the seal has found further epochs, the next attempt takes the last checkpoint. */
+    private @Nullable Change planStopAfterSeal(JobRecord job, CheckpointTracker checkpoints) {
+        return job.hasSeal() && job.lifecycle().isActive() && !edits.hasEditor() ? planStop(job, checkpoints) : null;
     }
 
     /**
@@ -442,7 +568,7 @@ final class JobController {
         return deletion == null || deletion.isDone() ? null : new Change.DeleteJob();
     }
 
-    private @Nullable Change planCheckpoint(JobRecord job, CheckpointTracker checkpoints) {
+    private @Nullable Change planStop(JobRecord job, CheckpointTracker checkpoints) {
         boolean isPublished = isStopRequested() && checkpoints.isStopPublished(job);
         if (isPublished || (stopRequests.hasRequest() && isFinishedWithLostWorker(job))) {
 
@@ -452,10 +578,33 @@ final class JobController {
                             ? checkpoints.getStreamPositions()
                             : job.recoveryPoint().streams());
         }
-        // An import detects new output of the job that it replaces by the completed checkpoint, which a partial one
-        // keeps.
-        CompleteCheckpoint completion =
-                checkpoints.findCompletion(job, pins.hasRequest(), partialCommits.isDue() && !hasImport());
+        return null;
+    }
+
+    private @Nullable CompleteCheckpoint planCompletion(JobRecord job, CheckpointTracker checkpoints) {
+        if (!job.permitsLaneCommits()) {
+            // An import detects new output of the job that it replaces by the completed checkpoint, which a partial one
+            // keeps.
+            return checkpoints.findCompletion(job, pins.hasRequest(), partialCommits.isDue() && !hasImport());
+        }
+        // A timeout must not decline an epoch that only lacks its record, and partial records must not postpone a
+        // decline.
+        boolean hasTimeout = !checkpoints.declineTimedOut(job).isEmpty();
+        CompleteCheckpoint completion = hasTimeout || recorder.isRecordDue(job, checkpoints)
+                ? checkpoints.findCompletion(job, pins.hasRequest(), !hasTimeout)
+                : null;
+        if (completion != null) {
+            recorder.handleRecordProposal();
+        }
+        return completion;
+    }
+
+    private @Nullable Change planCheckpoint(JobRecord job, CheckpointTracker checkpoints) {
+        Change stop = planStop(job, checkpoints);
+        if (stop != null) {
+            return stop;
+        }
+        CompleteCheckpoint completion = planCompletion(job, checkpoints);
         if (completion != null) {
             return completion;
         }
@@ -529,7 +678,7 @@ final class JobController {
     }
 
     private void schedulePartialCommit(JobRecord job) {
-        if (getTracker(job).hasWorkerAhead(job)) {
+        if (!job.permitsLaneCommits() && getTracker(job).hasWorkerAhead(job)) {
             partialCommits.startUnlessRunning();
         }
     }
@@ -564,7 +713,9 @@ final class JobController {
         return new WorkerMessenger.Progress(
                 session -> findTriggeredEpoch(job, session),
                 getTracker(job).getAlignedEpoch(),
-                isEnding(job) || !job.lifecycle().isActive() || isPinAwaitingRecovery(job));
+                isEnding(job) || !job.permitsCheckpoints() || isPinAwaitingRecovery(job),
+                recorder.findSchedule(),
+                recorder.getReportNumber());
     }
 
     /** New input could fail the attempt again before its first checkpoint. */
@@ -577,8 +728,8 @@ final class JobController {
     private long findTriggeredEpoch(JobRecord job, WorkerSession session) {
         CheckpointTracker checkpoints = getTracker(job);
         long commonEpoch = checkpoints.getCommonTriggeredEpoch(job);
-        if (commonEpoch == checkpoints.getTriggeredEpoch()) {
-            return commonEpoch;
+        if (recorder.findSchedule() != null || commonEpoch == checkpoints.getTriggeredEpoch()) {
+            return checkpoints.getTriggeredEpoch();
         }
         // A process and its guest get the same directive.
         long limitedEpoch = Stream.of(false, true)

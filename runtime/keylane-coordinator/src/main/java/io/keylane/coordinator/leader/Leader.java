@@ -48,6 +48,7 @@ import io.keylane.protocol.message.HealthMessage.FollowerReport;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import io.keylane.protocol.message.LookupMessage.Subscription;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.SealMessage;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -159,6 +160,10 @@ public final class Leader implements MessageHandler {
             controllers.getController(report.jobName()).workers.handleHealthReport(senderName, report);
         } else if (message instanceof Subscription subscription) {
             lookupSubscribers.handleSubscription(senderName, subscription);
+        } else if (message instanceof SealMessage response) {
+            context.state.getJobs().stream()
+                    .filter(job -> job.jobId() == response.jobId())
+                    .forEach(job -> controllers.getController(job.name()).handleSealResponse(senderName, response));
         } else if (message instanceof EditRequest request) {
             handleEditRequest(senderName, request);
         } else if (message instanceof EditMessage.PurgeResponse response) {
@@ -215,6 +220,12 @@ public final class Leader implements MessageHandler {
         JobController controller = controllers.findController(jobName);
         JobRecord job = controller == null ? null : controller.findJob();
         return job == null ? awaitClusterBackup() : context.barrier.awaitBackups(job.jobId());
+    }
+
+    /** Completes when the last checkpoint of {@code jobName} covers all output that is visible now. */
+    public CompletableFuture<Boolean> awaitRecord(@Nullable String jobName) {
+        JobController controller = controllers.findController(jobName);
+        return controller == null ? CompletableFuture.completedFuture(true) : controller.awaitRecord();
     }
 
     public List<String> listJobNames() {
@@ -310,11 +321,19 @@ public final class Leader implements MessageHandler {
     }
 
     public OutputResponse describeOutput(@Nullable String jobName) {
+        return describeOutput(jobName, false);
+    }
+
+    /** With {@code isFinal}, the lanes of the job's attempt commit nothing after the result, unless that has {@code isLogLost}. */
+    public OutputResponse describeOutput(@Nullable String jobName, boolean isFinal) {
         JobController controller = controllers.findController(jobName);
         JobRecord job = controller == null ? null : controller.findJob();
         if (storage.recovery.isPending()
                 || (controller != null && job != null && controller.backups.isRestoring(job))) {
             throw new IllegalStateException("The coordinators are restoring lost log entries from the storage nodes");
+        }
+        if (controller != null) {
+            controller.requireSeal(isFinal);
         }
         OutputResponse output = controller == null || job == null
                 ? OutputResponse.NO_JOB
@@ -407,7 +426,9 @@ public final class Leader implements MessageHandler {
     }
 
     public PinnedCheckpoint describeCheckpoint(@Nullable String jobName) {
-        return PinLeases.describeCheckpoint(getJob(controllers.requireController(jobName)));
+        JobController controller = controllers.requireController(jobName);
+        controller.requireSeal(false);
+        return PinLeases.describeCheckpoint(getJob(controller));
     }
 
     public void renewPin(@Nullable String jobName, CheckpointId checkpoint) {
@@ -503,7 +524,7 @@ public final class Leader implements MessageHandler {
         @Override
         public Runnable visitJobUpdate(Change.JobUpdate update) {
             return () -> {
-                if (update instanceof Change.CompleteCheckpoint) {
+                if (update.findCompletion() != null) {
                     JobController controller = controllers.getController(jobName);
                     JobRecord job = getJob(controller);
                     controller.committedOffsets.recordCheckpoint(job, controller.getTracker(job));

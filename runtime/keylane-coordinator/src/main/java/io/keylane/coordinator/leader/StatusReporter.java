@@ -155,7 +155,7 @@ final class StatusReporter {
                         : publishedEpoch,
                 pendingEpochs,
                 job.isImported(),
-                job.lifecycle() instanceof Lifecycle.LogLost,
+                job.lifecycle() instanceof Lifecycle.LogLost || controller.sealRequests.isOverdue(job),
                 List.of(),
                 !point.isAligned(),
                 job.isReplayBlocked());
@@ -215,6 +215,10 @@ final class StatusReporter {
         if (controller.backups.isAwaitingBackup(job)) {
             return new Condition(
                     JobState.STARTING, "Waiting for the storage nodes that may have a newer backup of the job");
+        } else if (controller.seal.hasWaited(context.timeouts.disconnect())) {
+            return new Condition(
+                    JobState.RESTARTING,
+                    "The recovery of the last commits waits for " + controller.seal.describeWait());
         } else if (controller.edits.hasEditor()) {
             return new Condition(JobState.RESTARTING, "A command is changing the stored state");
         } else if (job.attempt().workers().isEmpty()) {
@@ -234,6 +238,10 @@ final class StatusReporter {
             return new Condition(JobState.STOPPING, "Waiting for the last checkpoint and its output");
         } else if (handoverCause != null) {
             return new Condition(JobState.RESTARTING, "Handing over at the next checkpoint: " + handoverCause);
+        } else if (job.hasSeal()) {
+            return new Condition(
+                    JobState.RESTARTING,
+                    "Attempt %d has ended".formatted(job.attempt().number()));
         } else if (!job.hasAttemptCompletedCheckpoint() || !tracker.haveAllReported()) {
             return new Condition(JobState.STARTING, "Waiting for a checkpoint: " + delay);
         } else if (tracker.isStalled(job) || shards.withoutQuorumCount() > 0) {

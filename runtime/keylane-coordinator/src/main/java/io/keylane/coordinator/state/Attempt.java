@@ -217,22 +217,22 @@ public record Attempt(
     }
 
     EpochVector createVector(List<WorkerEpoch> workerEpochs) {
+        return new EpochVector(
+                workerEpochs, computeKeyGroupWorkers(), listLowestShards(), exchangeFingerprint, exchangeSources);
+    }
+
+    public int[] computeKeyGroupWorkers() {
         int[] taskWorkers = new int[getTaskCount()];
         for (int workerIndex = 0; workerIndex < workers.size(); workerIndex++) {
             for (int task : workers.get(workerIndex).tasks()) {
                 taskWorkers[task] = workerIndex;
             }
         }
-        return new EpochVector(
-                workerEpochs,
-                Arrays.stream(keyGroupOwners).map(task -> taskWorkers[task]).toArray(),
-                listLowestShards(),
-                exchangeFingerprint,
-                exchangeSources);
+        return Arrays.stream(keyGroupOwners).map(task -> taskWorkers[task]).toArray();
     }
 
     /** Returns, for each worker, the lowest shard of each of its tasks. */
-    private List<int[]> listLowestShards() {
+    public List<int[]> listLowestShards() {
         int[] lowestShards = new int[getTaskCount()];
         for (int shard = keyGroupOwners.length - 1; shard >= 0; shard--) {
             lowestShards[keyGroupOwners[shard]] = shard;

@@ -8,6 +8,7 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
@@ -58,6 +59,11 @@ public sealed interface Change {
         return true;
     }
 
+    /** Returns the checkpoint that this change completes, or null. */
+    default @Nullable CompleteCheckpoint findCompletion() {
+        return null;
+    }
+
     /** A change within the {@link JobRecord} of an existing job. */
     sealed interface JobUpdate extends Change {
         /** Has one method per update, as {@link Visitor} has. */
@@ -87,6 +93,10 @@ public sealed interface Change {
             void handleRecordIncident(RecordIncident addition);
 
             void handleRecordReturn(RecordReturn addition);
+
+            void handleStartSeal(StartSeal start);
+
+            void handleFinishSeal(FinishSeal finish);
         }
 
         void dispatchUpdate(Handler handler);
@@ -94,6 +104,11 @@ public sealed interface Change {
         /** Returns whether this update keeps the attempts, checkpoints and placements of {@code job} moving forward. */
         default boolean advancesJob(JobRecord job) {
             return true;
+        }
+
+        /** Returns whether this update takes the recovery point for the job's state, so that all commits of lanes must be recorded. */
+        default boolean needsSeal() {
+            return false;
         }
 
         /** Returns the checkpoints that this update declines. */
@@ -125,6 +140,7 @@ public sealed interface Change {
      * @param declined the open checkpoints of the previous attempt
      * @param suspendsRemovedOperators false in the entries of releases before 0.3.0, whose workers deleted such timers
      * @param isCommand whether a command runs the attempt, only to replay the exchange log
+     * @param hasLaneCommits whether its lanes commit by their storage quorum; false before release 0.6.0
      */
     record StartAttempt(
             Attempt attempt,
@@ -132,14 +148,20 @@ public sealed interface Change {
             List<StoredCheckpoint> declined,
             List<StoredIncident> incidents,
             boolean suspendsRemovedOperators,
-            boolean isCommand)
+            boolean isCommand,
+            boolean hasLaneCommits)
             implements JobUpdate {
         public StartAttempt(
                 Attempt attempt,
                 StateCatalog catalog,
                 List<StoredCheckpoint> declined,
                 List<StoredIncident> incidents) {
-            this(attempt, catalog, declined, incidents, true, false);
+            this(attempt, catalog, declined, incidents, true, false, false);
+        }
+
+        @Override
+        public boolean needsSeal() {
+            return true;
         }
 
         @Override
@@ -162,6 +184,7 @@ public sealed interface Change {
      * @param replayPositions see {@link LogReplay}; empty unless the commit is a step of one, which reads no input and is no checkpoint
      * @param defersTakeover whether the attempt has left earlier output to a later one; see {@link RecoveryPoint#deferredOutputs}
      * @param deferredKeys see {@link LogReplay}
+     * @param laneRecordCounts see {@link LaneCommitState}; empty without one
      */
     record CompleteCheckpoint(
             CheckpointId checkpoint,
@@ -179,8 +202,14 @@ public sealed interface Change {
             List<WorkerEpoch> workerEpochs,
             long[] replayPositions,
             boolean defersTakeover,
-            List<LogReplay.DeferredKey> deferredKeys)
+            List<LogReplay.DeferredKey> deferredKeys,
+            List<List<RecordCount>> laneRecordCounts)
             implements JobUpdate {
+        @Override
+        public CompleteCheckpoint findCompletion() {
+            return this;
+        }
+
         public boolean isReplayStep() {
             return replayPositions.length > 0;
         }
@@ -202,13 +231,13 @@ public sealed interface Change {
                     workerEpochs,
                     replayPositions,
                     defersTakeover,
-                    deferredKeys);
+                    deferredKeys,
+                    laneRecordCounts);
         }
 
         @Override
         public boolean advancesJob(JobRecord job) {
-            return job.lifecycle().isActive()
-                    && job.permitsCommit(checkpoint, placementVersion, !workerEpochs.isEmpty());
+            return job.permitsCheckpoints() && job.permitsCommit(checkpoint, placementVersion, !workerEpochs.isEmpty());
         }
 
         @Override
@@ -240,6 +269,11 @@ public sealed interface Change {
 
     /** Records checkpoints that have timed out. None of them completes afterwards, except as an ancestor. */
     record DeclineCheckpoints(List<StoredCheckpoint> declined) implements JobUpdate {
+        @Override
+        public boolean advancesJob(JobRecord job) {
+            return !job.hasSeal();
+        }
+
         @Override
         public void dispatchUpdate(Handler handler) {
             handler.handleDeclineCheckpoints(this);
@@ -300,13 +334,59 @@ public sealed interface Change {
         }
 
         @Override
+        public boolean needsSeal() {
+            return !(lifecycle() instanceof Lifecycle.LogLost);
+        }
+
+        @Override
         public void dispatchUpdate(Handler handler) {
             handler.handleHaltJob(this);
         }
     }
 
+    /** Makes the replicas refuse the segments of the current attempt, so that the commits of its lanes can be found. */
+    record StartSeal() implements JobUpdate {
+        @Override
+        public boolean advancesJob(JobRecord job) {
+            return job.isInPhase(LaneCommitState.Phase.COMMITTING);
+        }
+
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleStartSeal(this);
+        }
+    }
+
+    /** @param completion has the last epoch of each lane; null if the recovery point already has */
+    record FinishSeal(@Nullable CompleteCheckpoint completion) implements JobUpdate {
+        @Override
+        public @Nullable CompleteCheckpoint findCompletion() {
+            return completion;
+        }
+
+        @Override
+        public boolean advancesJob(JobRecord job) {
+            return job.isInPhase(LaneCommitState.Phase.SEALING)
+                    && (completion == null
+                            || job.permitsCommit(
+                                    completion.checkpoint(),
+                                    completion.placementVersion(),
+                                    !completion.workerEpochs().isEmpty()));
+        }
+
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleFinishSeal(this);
+        }
+    }
+
     /** Pins the last completed checkpoint. A checkpoint has one pin per client. */
     record AddPin() implements JobUpdate {
+        @Override
+        public boolean needsSeal() {
+            return true;
+        }
+
         @Override
         public void dispatchUpdate(Handler handler) {
             handler.handleAddPin(this);
@@ -322,6 +402,11 @@ public sealed interface Change {
 
     /** Starts an attempt without workers, in which an editor writes. All committed output has been published. */
     record StartEdit(long editorId, List<StoredCheckpoint> declined) implements JobUpdate {
+        @Override
+        public boolean needsSeal() {
+            return true;
+        }
+
         @Override
         public boolean advancesJob(JobRecord job) {
             return job.isEditable();
@@ -387,6 +472,11 @@ public sealed interface Change {
 
     /** Ends the attempt, so that none that has read the record completes a checkpoint. Later attempts skip it. */
     record SkipRecord(SkippedRecord record) implements JobUpdate {
+        @Override
+        public boolean needsSeal() {
+            return true;
+        }
+
         @Override
         public void dispatchUpdate(Handler handler) {
             handler.handleSkipRecord(this);

@@ -66,12 +66,9 @@ public final class CheckpointHistory {
         if (!(update instanceof Change.StartAttempt start && start.attempt().isContinuation())) {
             update.declined().forEach(this::addSummary);
         }
-        if (update instanceof CompleteCheckpoint completion) {
-            addSummary(summarizeCompletion(
-                    completion,
-                    updated.recoveryPoint(),
-                    completion.checkpoint().equals(previous.getCompleted()),
-                    updated.attempt().getContinuedAttempt()));
+        CompleteCheckpoint completion = update.findCompletion();
+        if (completion != null) {
+            addSummary(summarizeCompletion(completion, updated, previous.isPartial(completion.checkpoint())));
         } else if (update instanceof Change.CommitEdit commit) {
             recordEdit(updated, commit.epochMillis());
         }
@@ -132,9 +129,10 @@ public final class CheckpointHistory {
     }
 
     private static StoredCheckpoint summarizeCompletion(
-            CompleteCheckpoint completion, RecoveryPoint point, boolean isPartial, int continuedAttempt) {
+            CompleteCheckpoint completion, JobRecord job, boolean isPartial) {
+        RecoveryPoint point = job.recoveryPoint();
         long epochOffset = point.epochOffset();
-        CheckpointId checkpoint = completion.checkpoint();
+        var checkpoint = new CheckpointId(completion.checkpoint().attempt(), job.decidedEpoch());
         return new StoredCheckpoint(
                 new HistoryPosition(checkpoint, isPartial ? checkpoint.epoch() + epochOffset : 0).toString(),
                 checkpoint.attempt(),
@@ -148,7 +146,7 @@ public final class CheckpointHistory {
                 epochOffset,
                 isPartial,
                 point.findLoggedVector() != null,
-                continuedAttempt,
+                job.attempt().getContinuedAttempt(),
                 false);
     }
 }

@@ -312,7 +312,7 @@ public final class ClusterState {
             return false;
         }
         JobRecord replaced = jobs.get(jobName);
-        if (replaced != null && replaced.hasCompletedAfter(finish.replacedCheckpoint())) {
+        if (replaced != null && replaced.mayHaveCommittedAfter(finish.replacedCheckpoint())) {
             return false;
         }
         removeJob(imported.name());

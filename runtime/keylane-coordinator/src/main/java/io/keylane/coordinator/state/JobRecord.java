@@ -14,6 +14,7 @@ import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.ControlMessage.Takeover;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param isImported whether an import or a restore has created the job
  * @param importSchemas what the version of that command declares; empty from the job's first checkpoint on
  * @param replayContext null if it is empty
+ * @param laneCommits null if only Raft commits the epochs of the attempt
  */
 public record JobRecord(
         int jobId,
@@ -49,7 +51,8 @@ public record JobRecord(
         List<SkippedRecord> skippedRecords,
         boolean isImported,
         List<StateSchema> importSchemas,
-        @Nullable ReplayContext replayContext) {
+        @Nullable ReplayContext replayContext,
+        @Nullable LaneCommitState laneCommits) {
     /** A job can apply 100 commands per second for 300 years. */
     private static final int REVISION_BITS = 40;
 
@@ -75,6 +78,7 @@ public record JobRecord(
                 List.of(),
                 false,
                 List.of(),
+                null,
                 null);
     }
 
@@ -101,6 +105,7 @@ public record JobRecord(
                 finish.skippedRecords(),
                 true,
                 finish.commandSchemas(),
+                null,
                 null);
     }
 
@@ -141,8 +146,8 @@ public record JobRecord(
         return recoveryPoint.checkpoint();
     }
 
-    public boolean hasCompletedAfter(@Nullable CheckpointId checkpoint) {
-        return checkpoint != null && getCompleted().isAfter(checkpoint);
+    public boolean mayHaveCommittedAfter(@Nullable CheckpointId checkpoint) {
+        return checkpoint != null && (getCompleted().isAfter(checkpoint) || mayHaveUnrecordedCommits());
     }
 
     public boolean hasAttemptCompletedCheckpoint() {
@@ -222,13 +227,58 @@ public record JobRecord(
 
     /** Returns whether {@code update} takes effect on this revision. */
     public boolean permitsUpdate(Change.JobUpdate update) {
-        return !(lifecycle() instanceof Lifecycle.LogLost) && update.advancesJob(this);
+        return !(lifecycle() instanceof Lifecycle.LogLost)
+                && !(update.needsSeal() && mayHaveUnrecordedCommits())
+                && update.advancesJob(this);
+    }
+
+    public boolean isInPhase(LaneCommitState.Phase phase) {
+        return laneCommits != null && laneCommits.phase() == phase;
+    }
+
+    public boolean permitsLaneCommits() {
+        return isInPhase(LaneCommitState.Phase.COMMITTING);
+    }
+
+    /** Returns whether lanes may have committed epochs after {@code recoveryPoint}. */
+    public boolean mayHaveUnrecordedCommits() {
+        return permitsLaneCommits() || isInPhase(LaneCommitState.Phase.SEALING);
+    }
+
+    /** Returns whether the seal of the attempt has started or finished. */
+    public boolean hasSeal() {
+        return countSealEntries() > 0;
+    }
+
+    public int countSealEntries() {
+        return isInPhase(LaneCommitState.Phase.SEALED) ? 2 : isInPhase(LaneCommitState.Phase.SEALING) ? 1 : 0;
+    }
+
+    /** Returns whether the attempt may trigger and complete further checkpoints. */
+    public boolean permitsCheckpoints() {
+        return lifecycle().isActive() && !hasSeal();
+    }
+
+    /** Returns, by shard, the lowest attempt that may stage; or no element if that is the current one for all. */
+    public int[] computeShardFences() {
+        int[] fences = new int[hasSeal() ? placement.getShardCount() : 0];
+        Arrays.fill(fences, attempt.number() + 1);
+        return fences;
+    }
+
+    /** Returns whether the history lists a commit of {@code checkpoint} as a partial one, after all decided epochs. */
+    boolean isPartial(CheckpointId checkpoint) {
+        return hasAttemptCompletedCheckpoint() && checkpoint.epoch() <= decidedEpoch;
     }
 
     boolean permitsCommit(CheckpointId checkpoint, int placementVersion, boolean isUnaligned) {
         return checkpoint.attempt() == attempt.number()
                 && (checkpoint.epoch() > decidedEpoch
-                        || (isUnaligned && checkpoint.equals(getCompleted()) && permitsPartialCheckpoint()))
+                        || (isUnaligned && checkpoint.equals(getCompleted()) && permitsPartialCheckpoint())
+                        // A decline does not stop the commits of lanes.
+                        || (isUnaligned
+                                && mayHaveUnrecordedCommits()
+                                && !getCompleted().isAfter(checkpoint)))
                 && placementVersion >= recoveryPoint.placementVersion();
     }
 

@@ -60,6 +60,14 @@ public final class JobRestoration {
                 || !backup.instanceId().equals(job.instanceId())) {
             return false;
         }
+        // Two leaders may select different results of one seal, and only the log's can have been announced.
+        if (job.isInPhase(LaneCommitState.Phase.SEALED)
+                && backup.attempt().number() == job.attempt().number()
+                && (!backup.getCompleted().equals(job.getCompleted())
+                        || backup.recoveryPoint().epochOffset()
+                                != job.recoveryPoint().epochOffset())) {
+            return false;
+        }
         return (backup.attempt().number() > job.attempt().number()
                         || Arrays.equals(ATTEMPT_CODEC.toBytes(backup.attempt()), ATTEMPT_CODEC.toBytes(job.attempt())))
                 && (backup.placement().version() > job.placement().version()

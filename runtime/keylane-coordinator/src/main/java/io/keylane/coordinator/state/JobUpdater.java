@@ -13,8 +13,10 @@ import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the next revision of a {@link JobRecord} from one update. */
 final class JobUpdater implements Change.JobUpdate.Handler {
@@ -33,6 +35,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     private List<SkippedRecord> skippedRecords;
     private List<StateSchema> importSchemas;
     private ReplayContext replayContext;
+    private @Nullable LaneCommitState laneCommits;
 
     JobUpdater(JobRecord job) {
         this.job = job;
@@ -50,6 +53,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         skippedRecords = job.skippedRecords();
         importSchemas = job.importSchemas();
         replayContext = job.getReplayContext();
+        laneCommits = job.laneCommits();
     }
 
     JobRecord createRecord(long revision) {
@@ -70,13 +74,15 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 skippedRecords,
                 job.isImported(),
                 importSchemas,
-                replayContext.equals(ReplayContext.EMPTY) ? null : replayContext);
+                replayContext.equals(ReplayContext.EMPTY) ? null : replayContext,
+                laneCommits);
     }
 
     @Override
     public void handleStartAttempt(Change.StartAttempt start) {
         catalog = start.catalog();
         attempt = start.attempt();
+        laneCommits = start.hasLaneCommits() ? LaneCommitState.INITIAL : null;
         replayContext = replayContext
                 .withGraphFingerprint("")
                 .withLifecycleBeforeCommand(
@@ -116,12 +122,26 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     public void handleCompleteCheckpoint(Change.CompleteCheckpoint completion) {
         storedCatalog = catalog;
         recoveryPoint = recoveryPoint.advanceTo(completion, attempt, computeEpochOffset(completion));
-        decidedEpoch = completion.checkpoint().epoch();
+        decidedEpoch = Math.max(decidedEpoch, completion.checkpoint().epoch());
+        laneCommits = laneCommits == null ? null : laneCommits.advanceTo(completion);
         importSchemas = List.of();
         replayContext = completion.isReplayStep() ? replayContext : replayContext.withoutFailedRecords();
         if (completion.isPinned()) {
             pins.add(completion.checkpoint());
         }
+    }
+
+    @Override
+    public void handleStartSeal(Change.StartSeal start) {
+        laneCommits = Objects.requireNonNull(laneCommits).startSeal();
+    }
+
+    @Override
+    public void handleFinishSeal(Change.FinishSeal finish) {
+        if (finish.completion() != null) {
+            handleCompleteCheckpoint(finish.completion());
+        }
+        laneCommits = LaneCommitState.createSealed();
     }
 
     @Override
@@ -258,10 +278,11 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         if (completion.isReplayStep()) {
             return job.getEpochOffset() - (completion.checkpoint().epoch() - job.decidedEpoch());
         }
-        return job.getEpochOffset() + (completion.checkpoint().equals(job.getCompleted()) ? 1 : 0);
+        return job.getEpochOffset() + (job.isPartial(completion.checkpoint()) ? 1 : 0);
     }
 
     private void startAttemptWithoutWorkers() {
+        laneCommits = null;
         replayContext = replayContext.withGraphFingerprint(job.getLastGraphFingerprint());
         recoveryPoint = attempt.workers().isEmpty() ? recoveryPoint : recoveryPoint.withRemovalsOf(attempt);
         attempt = attempt.withoutWorkers(

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The outcome of one checkpoint. {@link io.keylane.coordinator.admin.CheckpointSummary} describes most components.
  *
- * @param epoch the lowest epoch of any worker
+ * @param epoch the lowest epoch of any worker, or the last declined one if that is higher
  * @param epochOffset see {@link RecoveryPoint}
  * @param continuedAttempt the first attempt that {@code attempt} continues, or 0
  * @param isEdit whether a command has committed it, and no worker

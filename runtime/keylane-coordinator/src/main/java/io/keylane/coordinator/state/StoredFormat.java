@@ -13,7 +13,7 @@ final class StoredFormat<T> {
             new StoredFormat<>(ClusterState.Snapshot.class, Version1Migration::convertSnapshot);
 
     /** Later versions only add fields and commands to version 2, so one codec reads them all. */
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     private final TaggedCodec<T> codec;
     private final Function<ByteReader, byte[]> version1Migration;

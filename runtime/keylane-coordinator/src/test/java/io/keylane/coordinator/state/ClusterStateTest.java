@@ -335,6 +335,7 @@ final class ClusterStateTest {
                 List.of(),
                 new long[0],
                 false,
+                List.of(),
                 List.of());
     }
 }

@@ -28,7 +28,7 @@ final class StoredFormatTest {
     void readsVersion2AndWritesVersionThatItsReleaseRefuses() {
         var command = new Command("job", 7, new Change.DeleteJob());
         byte[] bytes = command.toBytes();
-        assertThat(bytes[0]).isEqualTo((byte) 5);
+        assertThat(bytes[0]).isEqualTo((byte) 6);
 
         bytes[0] = 2;
         assertThat(Command.fromBytes(bytes)).isEqualTo(command);

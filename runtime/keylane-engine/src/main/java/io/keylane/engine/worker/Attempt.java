@@ -48,6 +48,7 @@ final class Attempt {
     private final EpochClock clock;
     private long triggeredEpoch;
     private long completedEpoch;
+    private long reportNumber;
 
     /** The epoch whose trigger memory pressure has asked for. */
     private long requestedEpoch;
@@ -172,7 +173,8 @@ final class Attempt {
         isStopping = newest.isStopping();
         components.publisher.setStopping(isStopping);
         components.stager.raiseCommonCommit(directive.completed());
-        if (clock.setSchedule(newest.schedule())) {
+        if (clock.setSchedule(newest.schedule()) || directive.reportNumber() > reportNumber) {
+            reportNumber = Math.max(reportNumber, directive.reportNumber());
             onReportChanged.run();
         }
         if (directive.permitsLaneCommits()) {
@@ -285,7 +287,7 @@ final class Attempt {
     }
 
     long getReportNumber() {
-        return clock.getReportNumber();
+        return reportNumber;
     }
 
     boolean needsCheckpoint() {

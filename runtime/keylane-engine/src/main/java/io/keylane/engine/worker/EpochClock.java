@@ -42,10 +42,6 @@ final class EpochClock {
         return schedule != null;
     }
 
-    long getReportNumber() {
-        return schedule == null ? 0 : schedule.reportNumber();
-    }
-
     /** Starts or stops the clock, without closing an epoch. Returns whether the leader waits for a report. */
     boolean setSchedule(@Nullable LaneSchedule next) {
         LaneSchedule previous = schedule;
@@ -59,7 +55,7 @@ final class EpochClock {
             lastCloseNanos = loop.getNanos();
             setDeadline(lastCloseNanos + next.intervalNanos());
         }
-        return previous != null && previous.reportNumber() != next.reportNumber();
+        return false;
     }
 
     /** Another lane has closed {@code epoch}. */

@@ -46,6 +46,7 @@ final class EpochCollector {
 
     private long nextStagedEpoch;
     private long nextEpoch;
+    private long lastOutputEpoch;
 
     /** The last epoch that is durable under the current attempt number. */
     private long durableEpoch;
@@ -196,9 +197,12 @@ final class EpochCollector {
         EpochAcknowledgment acknowledgment = createAcknowledgment(checkpoints, kind, closed.cursorLags());
         List<Segment> segments = new ArrayList<>();
         checkpoints.forEach(checkpoint -> segments.addAll(checkpoint.segments()));
+        if (checkpoints.stream().anyMatch(checkpoint -> checkpoint.outbox().length > 0)) {
+            lastOutputEpoch = epoch;
+        }
         if (commits.isPermitted()) {
             Segment first = segments.get(0);
-            var record = new CommitRecord(acknowledgment, commits.listPendingJobWideEpochs());
+            var record = new CommitRecord(acknowledgment, commits.listPendingJobWideEpochs(), lastOutputEpoch);
             segments.set(0, new Segment(first.shard(), first.entries(), record.prependTo(first.outbox())));
         }
         List<TaskCheckpoint> remainders =

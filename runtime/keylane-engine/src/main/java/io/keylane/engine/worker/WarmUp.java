@@ -102,7 +102,8 @@ final class WarmUp {
                 false,
                 new int[0],
                 false,
-                null);
+                null,
+                0);
         attempt.applyDirective(directive, directive);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

@@ -149,7 +149,7 @@ class LaneCommitTest {
 
     private void startSchedule(long epochLimit) {
         coordinator.schedule =
-                new LaneSchedule(Duration.ofMillis(50).toNanos(), MAX_OPEN_EPOCH_COUNT, epochLimit, 1, 0, 0);
+                new LaneSchedule(Duration.ofMillis(50).toNanos(), MAX_OPEN_EPOCH_COUNT, epochLimit, 0, 0);
     }
 
     private WorkerReport getReport(int workerIndex) {

@@ -135,7 +135,8 @@ final class ScriptedCoordinator implements MessageHandler {
                                 false,
                                 new int[0],
                                 permitsLaneCommits,
-                                schedule));
+                                schedule,
+                                0));
                 sendMessage(senderName, assignment);
             }
         }

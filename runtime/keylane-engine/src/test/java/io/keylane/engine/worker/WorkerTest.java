@@ -225,7 +225,8 @@ class WorkerTest {
                         false,
                         new int[0],
                         false,
-                        null));
+                        null,
+                        0));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);
@@ -268,7 +269,8 @@ class WorkerTest {
                                 false,
                                 new int[0],
                                 false,
-                                null));
+                                null,
+                                0));
         coordinator.historyId = 7;
         coordinator.triggeredEpoch = 1;
         cluster.runFor(SETTLE_TIME);

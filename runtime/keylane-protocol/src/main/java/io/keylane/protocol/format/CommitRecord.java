@@ -19,9 +19,10 @@ import java.util.SortedSet;
  *
  * @param acknowledgment its {@code placementVersion} is 0
  * @param pendingJobWideEpochs the lane's {@link EpochKind#JOB_WIDE} epochs through this one that it did not know to be committed, ascending
+ * @param lastOutputEpoch the lane's last epoch through this one that has output, or 0
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-public record CommitRecord(EpochAcknowledgment acknowledgment, long[] pendingJobWideEpochs) {
+public record CommitRecord(EpochAcknowledgment acknowledgment, long[] pendingJobWideEpochs, long lastOutputEpoch) {
     public static final int OUTBOX_FORMAT_VERSION = 4;
 
     private static final TaggedCodec<CommitRecord> CODEC = TaggedCodec.createForStorage(CommitRecord.class);

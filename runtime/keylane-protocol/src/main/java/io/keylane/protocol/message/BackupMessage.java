@@ -20,6 +20,7 @@ public sealed interface BackupMessage extends Message {
      * @param isHalted whether the job has stopped or failed, which only a new attempt ends; it orders otherwise equal positions
      * @param epochOffset orders the checkpoints that have the same {@code completed}
      * @param stopRenewalCount orders the positions of a halted job
+     * @param sealEntryCount 1 once the seal of {@code attempt} has started, and 2 once it has finished
      */
     record BackupPosition(
             int jobId,
@@ -29,9 +30,10 @@ public sealed interface BackupMessage extends Message {
             int placementVersion,
             boolean isHalted,
             long epochOffset,
-            int stopRenewalCount) {
+            int stopRenewalCount,
+            int sealEntryCount) {
         public BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
-            this(jobId, revision, attempt, completed, placementVersion, false, 0, 0);
+            this(jobId, revision, attempt, completed, placementVersion, false, 0, 0, 0);
         }
 
         /** Ignores {@code revision}, which a log with lost entries uses again. */
@@ -48,7 +50,7 @@ public sealed interface BackupMessage extends Message {
         }
 
         private boolean includesProgress(BackupPosition other) {
-            return attempt >= other.attempt
+            return (attempt == other.attempt ? sealEntryCount >= other.sealEntryCount : attempt > other.attempt)
                     && (completed.equals(other.completed)
                             ? epochOffset >= other.epochOffset
                             : completed.isAfter(other.completed))

@@ -303,7 +303,7 @@ public sealed interface ControlMessage extends Message {
      * @param backfillFailure why a task has suspended a source of a backfill, for display
      * @param writerOutage the failure after which it reopens a stream, for display; otherwise empty
      * @param committedEpoch its last epoch that it knows to be committed. A later acknowledgment waits for a Raft entry
-     * @param reportNumber that of its {@link LaneSchedule}, or 0 if it has none
+     * @param reportNumber the highest of its directives
      */
     record WorkerReport(
             String jobName,
@@ -556,6 +556,7 @@ public sealed interface ControlMessage extends Message {
      * @param permitsLaneCommits once true, the unaligned epochs that a lane stages in this attempt commit by their storage quorum.
      *     {@code completed} and {@code workerLeads} are then only the recorded part of the commits
      * @param schedule null while the leader triggers each epoch; taken from the same directive as {@code isStopping}
+     * @param reportNumber a worker reports at once when this rises
      */
     record WorkerDirective(
             long term,
@@ -575,7 +576,8 @@ public sealed interface ControlMessage extends Message {
             boolean permitsSecondPass,
             int[] resumedFlows,
             boolean permitsLaneCommits,
-            @Nullable LaneSchedule schedule)
+            @Nullable LaneSchedule schedule,
+            long reportNumber)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);

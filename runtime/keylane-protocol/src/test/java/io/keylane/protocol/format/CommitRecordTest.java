@@ -49,6 +49,7 @@ class CommitRecordTest {
                         new long[0],
                         List.of(),
                         EpochKind.LANE),
-                pendingJobWideEpochs);
+                pendingJobWideEpochs,
+                0);
     }
 }

@@ -14,8 +14,10 @@ import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.LogReplay;
+import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNetwork;
@@ -26,7 +28,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * Checks a run as it proceeds. Each commit of a checkpoint passes the staged output of its epochs to the model, which
  * checks P1 and P4. The model's results are then the only output that may become visible (P3), and the only state that
  * a replica or an export may have at that checkpoint (P2).
+ *
+ * <p>An epoch that a lane commits by its quorum may be published and applied at once; see {@link LaneObserver}. The model checks it, and each
+ * state that a replica has had at it, when Raft records it.
  */
 public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     /** Marks the exceptions that may restart the job. */
@@ -52,6 +59,15 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
 
     private final Map<ShardCheckpoint, JobModel.ShardState> expectedStates = new HashMap<>();
     private final Map<List<CheckpointId>, List<SourcePosition>> positionsByShardCommits = new HashMap<>();
+    private final NavigableMap<Integer, Placement> placements = new TreeMap<>();
+
+    /** The segments that lanes have committed and Raft has not recorded, with the checks that wait for their expected state. */
+    private final Map<ShardCheckpoint, List<Runnable>> unrecordedSegments = new HashMap<>();
+
+    /** Null unless lanes may commit. */
+    private @Nullable LaneObserver lanes;
+
+    private int adoptingSealCount;
     private CheckpointId completed = CheckpointId.INITIAL;
     private int unalignedRecoveryCount;
     private final Set<Integer> committedContinuations = new HashSet<>();
@@ -77,10 +93,19 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                 && hasJobId(request.client().jobId())
                 && request.checkpoint().epoch() > restoredEpoch) {
             staging.recordRequest(request);
+            if (request.laneCommit() != null && !request.blocks().isEmpty()) {
+                checkCommitted(senderName, request.decodeSegments().get(0).shard(), request.laneCommit());
+            }
         } else if (message instanceof StorageMessage.StageResponse response
                 && hasJobId(response.client().jobId())
                 && response.checkpoint().epoch() > restoredEpoch) {
             staging.recordResponse(senderName, response);
+            advanceLaneCommits();
+        } else if (message instanceof ExchangeMessage.Frame frame
+                && hasJobId(frame.sender().jobId())) {
+            checkAnnouncedCommit(
+                    frame.sender().workerIndex(),
+                    new CheckpointId(frame.sender().attempt(), frame.committedEpoch()));
         } else if (message instanceof ControlMessage.WorkerDirective directive
                 && job != null
                 && directive.jobInstanceId().equals(job.instanceId())) {
@@ -95,6 +120,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             continueAfterRestore(revision.getCompleted());
         }
         restarts.checkRevision(revision);
+        placements.put(revision.placement().version(), revision.placement());
         if (!isElastic && !revision.recoveryPoint().isAligned()) {
             throw new PromiseViolation(
                     P2, "checkpoint=%s is unaligned with checkpoint.mode=aligned", revision.getCompleted());
@@ -118,6 +144,19 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         if (revision.attempt().isContinuation() && revision.hasAttemptCompletedCheckpoint()) {
             committedContinuations.add(revision.attempt().number());
         }
+        List<RecoveryPoint> intermediatePoints =
+                lanes == null ? List.of() : lanes.listIntermediatePoints(revision.recoveryPoint());
+        adoptingSealCount += lanes != null
+                        && revision.hasSeal()
+                        && (isPartial || !revision.getCompleted().equals(completed))
+                ? 1
+                : 0;
+        if (lanes != null) {
+            lanes.recordRevision(revision);
+        }
+        lanes = !revision.mayHaveUnrecordedCommits()
+                ? null
+                : lanes == null ? new LaneObserver(revision, staging, placements) : lanes;
         job = revision;
 
         if (model == null && !revision.attempt().workers().isEmpty()) {
@@ -128,13 +167,53 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                     revision.placement().getShardCount());
         }
         if (isPartial || !revision.getCompleted().equals(completed)) {
+            intermediatePoints.forEach(this::checkCheckpoint);
             checkCheckpoint(revision.recoveryPoint());
         }
+        advanceLaneCommits();
         if (revision.recoveryPoint().isFinished() && !(isCaughtUp() && model.isFinished())) {
             throw new PromiseViolation(P3, "The job finished early: %s", describeProgress());
         }
         if (revision.lifecycle() instanceof Lifecycle.Stopped && outputs.getUnpublishedCount() > 0) {
             throw new PromiseViolation(P3, "The job stopped with unpublishedCount=%d", outputs.getUnpublishedCount());
+        }
+    }
+
+    private void advanceLaneCommits() {
+        if (lanes != null) {
+            lanes.advanceCommits((checkpoint, shard) -> {
+                unrecordedSegments.put(new ShardCheckpoint(shard, checkpoint), new ArrayList<>());
+                outputs.addCommittedOutputs(staging.getOutputs(checkpoint, shard));
+            });
+        }
+    }
+
+    private void checkAnnouncedCommit(int lane, CheckpointId checkpoint) {
+        if (lanes != null && checkpoint.attempt() == lanes.getAttempt() && !lanes.isCommitted(lane, checkpoint)) {
+            throw new PromiseViolation(P3, "lane=%d announces checkpoint=%s, which is not committed", lane, checkpoint);
+        }
+    }
+
+    private void checkCommitted(String nodeName, int shard, CheckpointId checkpoint) {
+        List<CheckpointId> epochs = getCommittedEpochs(shard);
+        if (!unrecordedSegments.containsKey(new ShardCheckpoint(shard, checkpoint))
+                && (checkpoint.epoch() >= epochs.size() || !checkpoint.equals(epochs.get((int) checkpoint.epoch())))) {
+            throw new PromiseViolation(
+                    P2,
+                    "%s has applied or announced checkpoint=%s of shard=%d, which is not committed",
+                    nodeName,
+                    checkpoint,
+                    shard);
+        }
+    }
+
+    /** Runs {@code check} when the model has the committed segment. */
+    public void runWhenRecorded(int shard, CheckpointId checkpoint, Runnable check) {
+        List<Runnable> checks = unrecordedSegments.get(new ShardCheckpoint(shard, checkpoint));
+        if (checks == null) {
+            check.run();
+        } else {
+            checks.add(check);
         }
     }
 
@@ -168,16 +247,25 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         if (checkpoint.epoch() < restoredEpoch) {
             return;
         }
-        List<CheckpointId> epochs = getCommittedEpochs(shard);
-        if (checkpoint.epoch() >= epochs.size() || !checkpoint.equals(epochs.get((int) checkpoint.epoch()))) {
-            throw new PromiseViolation(P2, "%s has applied checkpoint=%s, which is not committed", holder, checkpoint);
-        }
-        JobModel.ShardState expected = expectedStates.get(new ShardCheckpoint(shard, checkpoint));
-        if (expected != null) {
-            expected.checkEntries(
-                    StoredEntry.decodeEntries(entries, job.catalog()),
-                    holder + " at shard=" + shard + " checkpoint=" + checkpoint);
-        }
+        checkCommitted(holder, shard, checkpoint);
+        runWhenRecorded(shard, checkpoint, () -> {
+            JobModel.ShardState expected = expectedStates.get(new ShardCheckpoint(shard, checkpoint));
+            if (expected != null) {
+                expected.checkEntries(
+                        StoredEntry.decodeEntries(entries, job.catalog()),
+                        holder + " at shard=" + shard + " checkpoint=" + checkpoint);
+            }
+        });
+    }
+
+    /** Returns the positions through which the input is committed. */
+    public List<SourcePosition> listCommittedPositions() {
+        return lanes == null ? job.recoveryPoint().positions() : lanes.listPositions();
+    }
+
+    /** Returns the seals that have found epochs beyond the recorded ones. */
+    public int getAdoptingSealCount() {
+        return adoptingSealCount;
     }
 
     /** Returns the latest committed revision of the job, or null before its creation. */
@@ -264,6 +352,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         restoredEpoch = restored.epoch();
         expectedStates.clear();
         positionsByShardCommits.clear();
+        placements.clear();
         for (int shard = 0; shard < job.placement().getShardCount(); shard++) {
             committedEpochs.put(shard, new ArrayList<>(Collections.nCopies((int) restoredEpoch + 1, restored)));
             expectedStates.put(
@@ -278,6 +367,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         CheckpointId checkpoint = point.checkpoint();
         erasuresByAttempt.getOrDefault(checkpoint.attempt(), () -> {}).run();
         List<Observation> observations = new ArrayList<>();
+        List<Runnable> deferredChecks = new ArrayList<>();
         int shardCount = point.keyGroupWatermarks().length;
         List<CheckpointId> commits = IntStream.range(0, shardCount)
                 .mapToObj(shard -> point.vector() == null
@@ -291,7 +381,14 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             for (int shard = 0; shard < shardCount; shard++) {
                 if (epoch == getCommittedEpochs(shard).size() && !next.isAfter(commits.get(shard))) {
                     getCommittedEpochs(shard).add(next);
-                    observations.addAll(staging.getOutputs(next, shard));
+                    List<Observation> segmentOutputs = staging.getOutputs(next, shard);
+                    observations.addAll(segmentOutputs);
+                    List<Runnable> checks = unrecordedSegments.remove(new ShardCheckpoint(shard, next));
+                    if (checks == null) {
+                        outputs.addCommittedOutputs(segmentOutputs);
+                    } else {
+                        deferredChecks.addAll(checks);
+                    }
                 }
             }
         }
@@ -322,7 +419,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         for (int shard = 0; shard < shardCount; shard++) {
             expectedStates.put(new ShardCheckpoint(shard, commits.get(shard)), states.get(shard));
         }
-        outputs.addCommittedOutputs(observations);
+        deferredChecks.forEach(Runnable::run);
     }
 
     private List<CheckpointId> getCommittedEpochs(int shard) {

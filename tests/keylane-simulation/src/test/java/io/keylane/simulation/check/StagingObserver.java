@@ -7,7 +7,9 @@ import io.keylane.engine.model.EncodingSink;
 import io.keylane.engine.model.Observation;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.format.CommitRecord;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
@@ -17,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Records which segments the workers have sent, and which replicas have acknowledged them. */
 public final class StagingObserver {
@@ -27,6 +31,7 @@ public final class StagingObserver {
 
     private final Map<SegmentId, Map<Integer, byte[]>> outboxParts = new HashMap<>();
     private final NavigableMap<CheckpointId, Map<Integer, byte[]>> outboxes = new TreeMap<>();
+    private final Map<SegmentId, EpochKind> kinds = new HashMap<>();
     private final Map<Replica, CheckpointId> acknowledged = new HashMap<>();
     private final Map<CheckpointId, Integer> stagingIndexes = new HashMap<>();
     private final Map<String, Integer> stagedCountsAtSync = new HashMap<>();
@@ -55,6 +60,7 @@ public final class StagingObserver {
     void forgetSegments() {
         outboxes.clear();
         outboxParts.clear();
+        kinds.clear();
         acknowledged.clear();
         stagingIndexes.clear();
         stagedCountsAtSync.clear();
@@ -65,6 +71,7 @@ public final class StagingObserver {
         Map<Integer, byte[]> shardOutboxes = outboxes.computeIfAbsent(request.checkpoint(), unused -> new TreeMap<>());
         for (Segment segment : request.decodeSegments()) {
             byte[] outbox = segment.isPart() ? joinParts(request.checkpoint(), segment) : segment.outbox();
+            kinds.put(new SegmentId(request.checkpoint(), segment.shard()), request.kind());
             if (!segment.hasMoreParts()) {
                 shardOutboxes.put(segment.shard(), outbox);
             }
@@ -96,6 +103,39 @@ public final class StagingObserver {
                     response.checkpoint(),
                     (first, second) -> first.isAfter(second) ? first : second);
         }
+    }
+
+    @Nullable
+    EpochKind findKind(CheckpointId checkpoint, int shard) {
+        return kinds.get(new SegmentId(checkpoint, shard));
+    }
+
+    @Nullable
+    CommitRecord findCommitRecord(CheckpointId checkpoint, int shard) {
+        byte[] bytes = CommitRecord.extractBytes(
+                outboxes.getOrDefault(checkpoint, Map.of()).getOrDefault(shard, new byte[0]));
+        return bytes.length == 0 ? null : CommitRecord.fromBytes(bytes);
+    }
+
+    /** Returns whether two nodes of each replica set have acknowledged the segment. */
+    boolean hasQuorum(CheckpointId checkpoint, int shard, Placement placement) {
+        return hasQuorum(checkpoint, shard, placement, node -> node)
+                && placement.moves().stream()
+                        .filter(move -> move.shard() == shard && move.isJoint())
+                        .allMatch(move -> hasQuorum(
+                                checkpoint, shard, placement, node -> node == move.fromNode() ? move.toNode() : node));
+    }
+
+    private boolean hasQuorum(CheckpointId checkpoint, int shard, Placement placement, IntUnaryOperator replaceNode) {
+        return IntStream.range(0, Placement.REPLICA_COUNT)
+                        .map(index -> replaceNode.applyAsInt(placement.getReplica(shard, index)))
+                        .mapToObj(node -> acknowledged.get(
+                                new Replica(placement.nodes().get(node).name(), shard)))
+                        .filter(last -> last != null
+                                && last.attempt() == checkpoint.attempt()
+                                && last.epoch() >= checkpoint.epoch())
+                        .count()
+                >= Placement.WRITE_QUORUM;
     }
 
     /** Returns the output of one segment that a completed checkpoint covers. */

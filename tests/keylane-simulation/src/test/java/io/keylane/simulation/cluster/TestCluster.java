@@ -4,7 +4,9 @@ import static io.keylane.engine.model.PromiseViolation.Promise.P5;
 
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.leader.Leader;
+import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.LaneCommitState;
 import io.keylane.coordinator.testing.SimulatedLog;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.model.InputRecord;
@@ -46,6 +48,7 @@ public final class TestCluster {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+    private static final Duration OPERATOR_INTERVAL = Duration.ofSeconds(1);
     private static final int POLLS_PER_MEMORY_CHECK = 5;
 
     private final SimulatedCluster simulation;
@@ -82,6 +85,11 @@ public final class TestCluster {
         getNetwork().addInterceptor(TestCluster::checkSenderRole);
         this.mainJob = new CheckedJob(this, ProgramJob.NAME, destination);
         jobs.add(mainJob);
+        log.addCommitObserver(command -> {
+            if (command.change() instanceof Change.StartSeal) {
+                scheduleLossDeclaration();
+            }
+        });
         if (LOG.isDebugEnabled()) {
             getNetwork().addInterceptor(this::logMessage);
         }
@@ -215,7 +223,7 @@ public final class TestCluster {
         if (getChecker().findJob() != null) {
             MemoryChecker.checkReadAhead(
                     mainJob.input,
-                    getJobRecord().recoveryPoint().positions(),
+                    getChecker().listCommittedPositions(),
                     configuration.worker(),
                     workers.size(),
                     workers.size() * configuration.tasksPerWorker());
@@ -313,6 +321,20 @@ public final class TestCluster {
 
     public SimulatedLog getLog() {
         return log;
+    }
+
+    /** Acts as an operator, who declares a destroyed storage node lost if the status asks for that. */
+    private void scheduleLossDeclaration() {
+        simulation.schedule(OPERATOR_INTERVAL.toNanos(), () -> {
+            storageNodes.stream().filter(Host::isRetired).map(Host::getName).forEach(name -> callLeader(
+                            leader -> leader.getStatus(ProgramJob.NAME).reason().contains("decommission " + name)
+                                    ? leader.decommissionNode(name, true)
+                                    : CompletableFuture.completedFuture(false))
+                    .isDone());
+            if (getChecker().findJob().isInPhase(LaneCommitState.Phase.SEALING)) {
+                scheduleLossDeclaration();
+            }
+        });
     }
 
     private Message logMessage(String senderName, String receiverName, Message message) {

@@ -206,8 +206,8 @@ public final class StateEditor implements MessageHandler {
         return finished;
     }
 
-    /** Like {@link #finishEdit}, but is fenced unless {@code checkpoint} is still the last of the job that it replaces. */
-    public CompletableFuture<CheckpointId> finishImport(long[] keyGroupWatermarks, CheckpointId checkpoint) {
+    /** Like {@link #finishEdit}, but is fenced unless {@code checkpoint} is null or still the last of the job that it replaces. */
+    public CompletableFuture<CheckpointId> finishImport(long[] keyGroupWatermarks, @Nullable CheckpointId checkpoint) {
         replacedCheckpoint = checkpoint;
         return finishEdit(keyGroupWatermarks);
     }

@@ -7,6 +7,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.coordinator.admin.ErasureIds;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.engine.worker.PartitionDiscovery;
@@ -171,7 +172,8 @@ public final class StateImporter {
             loadState(
                     new ImportSession(client.getAccess(), session, editor, grant, progress, () -> hasCommitted = true));
             stopReplacedJob();
-            CheckpointId replacedCheckpoint = client.describeOutput().checkpoint();
+            OutputResponse replacedJob = replacesJob ? client.sealJobForImport() : client.describeOutput();
+            CheckpointId replacedCheckpoint = replacedJob.isLogLost() ? null : replacedJob.checkpoint();
             guard.checkOutput(grant.instanceId(), true);
             hasReachedFinalStep = true;
             long[] watermarks = source.getWatermarks(keyGroupCount);

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends each commit of one job to the replicas of its shard 0, and restores the job from them if the log has lost commits.
  *
- * <p>The leader announces a new checkpoint, attempt, placement or stop only once a quorum of the {@link BackupHolders} has
+ * <p>The leader announces a new checkpoint, attempt, seal, placement or stop only once a quorum of the {@link BackupHolders} has
  * synced it. Each leader hears such a quorum before it advances the job, so it finds each announced commit, however late a
  * node starts.
  */
@@ -283,7 +283,8 @@ public final class JobBackups {
                 job.placement().version(),
                 job.lifecycle().needsNewWorker() || job.lifecycle() instanceof Lifecycle.LogLost,
                 job.recoveryPoint().epochOffset(),
-                job.storedLifecycle().stopRenewalCount());
+                job.storedLifecycle().stopRenewalCount(),
+                job.countSealEntries());
     }
 
     private List<String> listHolders(JobRecord job) {

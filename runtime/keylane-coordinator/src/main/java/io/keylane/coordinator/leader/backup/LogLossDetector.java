@@ -62,6 +62,9 @@ public final class LogLossDetector {
                 || report.attempt() != job.attempt().number()) {
             return job.recoveryPoint().getAttemptParent().epoch();
         }
+        if (job.mayHaveUnrecordedCommits()) {
+            return Long.MAX_VALUE;
+        }
         List<AssignedWorker> workers = job.attempt().workers();
         return IntStream.range(0, workers.size())
                 .filter(index -> workers.get(index).incarnation() == report.incarnation())

@@ -7,6 +7,7 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.coordinator.state.StoredCheckpoint.Outcome;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.LogReplay;
@@ -84,6 +85,9 @@ public final class CheckpointTracker {
     /** An epoch without an entry was learned together with the next entry. */
     private final NavigableMap<Long, Trigger> triggers = new TreeMap<>();
 
+    /** By epoch, when all workers had acknowledged it. It is kept only while lanes commit. */
+    private final NavigableMap<Long, Long> durableNanosByEpoch = new TreeMap<>();
+
     private long triggeredEpoch;
     private long lastTriggerNanos;
 
@@ -128,8 +132,8 @@ public final class CheckpointTracker {
         return Math.min(triggeredEpoch, committedEpoch + getMaxOpenCount());
     }
 
-    private long getMaxOpenCount() {
-        return 2L * settings.maxInProgressCount();
+    int getMaxOpenCount() {
+        return 2 * settings.maxInProgressCount();
     }
 
     /** Returns the last epoch that all workers may close. An earlier leader may have had a higher limit. */
@@ -187,10 +191,17 @@ public final class CheckpointTracker {
         boolean wasAwaited = worker.acknowledgedEpoch <= job.decidedEpoch();
         worker.mergeReport(report, job.getWorkerEpoch(workerIndex));
         if (report.triggeredEpoch() > triggeredEpoch) {
-            // Another leader triggered it, at an unknown time after the trigger of the last completed checkpoint.
+            // The lane closed it after its previous report, or another leader after the last completed checkpoint.
             StoredCheckpoint previous = context.state.getHistory(job.name()).findLastCompleted();
             triggeredEpoch = report.triggeredEpoch();
-            triggers.put(triggeredEpoch, createTrigger(previous == null ? 0 : previous.triggerEpochMillis()));
+            triggers.put(
+                    triggeredEpoch,
+                    createTrigger(
+                            Math.max(worker.reportEpochMillis, previous == null ? 0 : previous.triggerEpochMillis())));
+        }
+        if (job.permitsLaneCommits()) {
+            worker.reportEpochMillis = context.environment.getEpochMillis();
+            durableNanosByEpoch.putIfAbsent(getLowestAcknowledgedEpoch(), loop.getNanos());
         }
         return !isRoutine
                 || (wasAwaited && workers.stream().allMatch(other -> other.acknowledgedEpoch > job.decidedEpoch()));
@@ -199,6 +210,7 @@ public final class CheckpointTracker {
     public void handleCommit(JobRecord job) {
         advanceTriggeredEpoch(job.decidedEpoch());
         triggers.headMap(job.decidedEpoch(), true).clear();
+        durableNanosByEpoch.headMap(job.decidedEpoch(), true).clear();
         // A commit of an earlier leader may be ahead of the reports. No later one may fall behind it.
         for (int index = 0; index < workers.size(); index++) {
             workers.get(index).discardAcknowledgments(job.getWorkerEpoch(index));
@@ -225,13 +237,8 @@ public final class CheckpointTracker {
         if (isUrgent || workers.stream().anyMatch(worker -> worker.checkpointRequestEpoch == triggeredEpoch)) {
             intervalNanos = inProgressCount == 0 ? 0 : intervalNanos / EARLY_TRIGGER_DIVISOR;
         }
-        long excessCount = triggeredEpoch
-                - getPublishedEpoch(job)
-                - computeUnpublishedLimit(job.attempt().getTaskCount());
-        if (!isUrgent && excessCount > 0) {
-            intervalNanos = Math.max(
-                    intervalNanos,
-                    excessCount * computeExcessEpochNanos(job.attempt().getTaskCount()));
+        if (!isUrgent) {
+            intervalNanos = Math.max(intervalNanos, computeMinIntervalNanos(job));
         }
         if (!isStopping && loop.getNanos() - lastTriggerNanos < intervalNanos) {
             return false;
@@ -242,6 +249,13 @@ public final class CheckpointTracker {
             stopEpoch = triggeredEpoch;
         }
         return true;
+    }
+
+    /** Returns the interval that the unpublished epochs require. */
+    long computeMinIntervalNanos(JobRecord job) {
+        int taskCount = job.attempt().getTaskCount();
+        long excessCount = triggeredEpoch - getPublishedEpoch(job) - computeUnpublishedLimit(taskCount);
+        return Math.max(0, excessCount) * computeExcessEpochNanos(taskCount);
     }
 
     /** The epochs grow with the inverse square root of this time, so their index does not grow with the task count, up to the cap. */
@@ -277,6 +291,11 @@ public final class CheckpointTracker {
         return mayLead ? job.recoveryPoint().getHighestCommit().epoch() : job.getAttemptEpoch();
     }
 
+    /** The lanes close their epochs again, so the last trigger no longer ends the attempt. */
+    void cancelStop() {
+        stopEpoch = -1;
+    }
+
     /** Returns whether the last checkpoint of a stop has completed, and all its output is visible. */
     public boolean isStopPublished(JobRecord job) {
         return stopEpoch >= 0
@@ -293,10 +312,7 @@ public final class CheckpointTracker {
         if (workers.isEmpty() || (!defersOutput && (isTakeoverPending || isReplayOutputPending(job)))) {
             return null;
         }
-        long epoch = workers.stream()
-                .mapToLong(worker -> worker.acknowledgedEpoch)
-                .min()
-                .orElseThrow();
+        long epoch = getLowestAcknowledgedEpoch();
         List<EpochAcknowledgment> acknowledgments =
                 mayBePartial || epoch > job.decidedEpoch() ? EpochSelector.selectAcknowledgments(workers) : null;
         if (acknowledgments == null
@@ -304,12 +320,44 @@ public final class CheckpointTracker {
                         .noneMatch(index -> acknowledgments.get(index).epoch() > job.getWorkerEpoch(index))) {
             return null;
         }
-        CompleteCheckpoint completion = createCompletion(job, acknowledgments, needsPin, isTakeoverPending);
+        CompleteCheckpoint completion =
+                createCompletion(job, acknowledgments, getStreamPositions(), needsPin, isTakeoverPending);
         // This also refuses a quorum under an older placement, which may include a replica that has been deleted since.
         return completion.advancesJob(job)
                         && (mayBePartial || completion.checkpoint().epoch() > job.decidedEpoch())
                 ? completion
                 : null;
+    }
+
+    /** {@code acknowledgments} and {@code streams} have one element per lane. */
+    public CompleteCheckpoint createSealCompletion(
+            JobRecord job, List<EpochAcknowledgment> acknowledgments, List<StreamPosition> streams) {
+        return createCompletion(job, acknowledgments, streams, false, false);
+    }
+
+    private long getLowestAcknowledgedEpoch() {
+        return workers.stream()
+                .mapToLong(worker -> worker.acknowledgedEpoch)
+                .min()
+                .orElseThrow();
+    }
+
+    /** Returns the epoch that all lanes are known to have committed, recorded or not. */
+    long getLowestCommittedEpoch(JobRecord job) {
+        return Math.max(
+                job.getCompleted().epoch(),
+                job.permitsLaneCommits()
+                        ? workers.stream()
+                                .mapToLong(worker -> worker.committedEpoch)
+                                .min()
+                                .orElseThrow()
+                        : 0);
+    }
+
+    public boolean hasUnrecordedCommit(JobRecord job) {
+        return job.permitsLaneCommits()
+                && IntStream.range(0, workers.size())
+                        .anyMatch(index -> workers.get(index).committedEpoch > job.getWorkerEpoch(index));
     }
 
     /** The output of all input of the earlier attempts precedes the first checkpoint. */
@@ -320,11 +368,22 @@ public final class CheckpointTracker {
     }
 
     private CompleteCheckpoint createCompletion(
-            JobRecord job, List<EpochAcknowledgment> acknowledgments, boolean needsPin, boolean defersTakeover) {
+            JobRecord job,
+            List<EpochAcknowledgment> acknowledgments,
+            List<StreamPosition> streams,
+            boolean needsPin,
+            boolean defersTakeover) {
         List<WorkerEpoch> workerEpochs =
                 acknowledgments.stream().map(EpochAcknowledgment::toWorkerEpoch).toList();
-        boolean isAligned = workerEpochs.stream().allMatch(WorkerEpoch::isAligned);
         long epoch = workerEpochs.stream().mapToLong(WorkerEpoch::epoch).min().orElseThrow();
+        // Lanes may have committed a declined epoch. The history lists it under another identifier, which no pin can
+        // name.
+        boolean isAligned = workerEpochs.stream().allMatch(WorkerEpoch::isAligned)
+                && (epoch > job.decidedEpoch() || !job.mayHaveUnrecordedCommits());
+        // Replicas pass a LANE epoch without waiting for a directive.
+        boolean isPinnable = isAligned
+                && !job.isReplaying()
+                && acknowledgments.stream().noneMatch(acknowledgment -> acknowledgment.kind() == EpochKind.LANE);
         List<SourcePosition> positions = new ArrayList<>();
         List<EpochSummary> summaries = new ArrayList<>();
         long[] taskWatermarks = new long[job.attempt().getTaskCount()];
@@ -346,13 +405,13 @@ public final class CheckpointTracker {
                 positions,
                 taskWatermarks,
                 placementVersion,
-                getPublishedEpoch(job),
-                needsPin && isAligned && !job.isReplaying(),
+                job.mayHaveUnrecordedCommits() ? Math.min(epoch, getPublishedEpoch(job)) : getPublishedEpoch(job),
+                needsPin && isPinnable,
                 trigger.epochMillis(),
                 context.environment.getEpochMillis(),
-                getAgeMillis(trigger),
+                computeDurationMillis(job, epoch),
                 EpochSummary.combineSummaries(summaries),
-                getStreamPositions(),
+                streams,
                 getVisibleEpoch(job),
                 isAligned ? List.of() : workerEpochs,
                 job.isReplaying()
@@ -364,7 +423,19 @@ public final class CheckpointTracker {
                 defersTakeover,
                 acknowledgments.stream()
                         .flatMap(acknowledgment -> acknowledgment.deferredKeys().stream())
-                        .toList());
+                        .toList(),
+                job.laneCommits() == null
+                        ? List.of()
+                        : summaries.stream().map(EpochSummary::recordCounts).toList());
+    }
+
+    /** The wait for the next record is no part of the duration of an epoch that lanes have committed. */
+    private long computeDurationMillis(JobRecord job, long epoch) {
+        Map.Entry<Long, Long> durable = epoch > job.decidedEpoch() ? durableNanosByEpoch.ceilingEntry(epoch) : null;
+        return durable == null
+                ? getAgeMillis(getTrigger(epoch))
+                : TimeUnit.NANOSECONDS.toMillis(
+                        Math.max(0, durable.getValue() - getTrigger(epoch).loopNanos()));
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */

@@ -14,6 +14,9 @@ public final class OutputDelay {
     /** Workers report visible output with a delay of their own. */
     private static final Duration MAX_PUBLICATION_TIME = Duration.ofMillis(1500);
 
+    /** A lane reports its own commits only with its heartbeats. */
+    private static final Duration LANE_REPORT_INTERVAL = Duration.ofMillis(100);
+
     private static final Duration MEMORY = Duration.ofSeconds(1);
 
     private final ObservedClock clock;
@@ -35,7 +38,9 @@ public final class OutputDelay {
                 tracker.getTriggeredEpoch() + (tracker.haveAllReported() ? 0 : 1), clock.getNanos());
         long visibleEpoch = tracker.getVisibleEpoch(job);
         triggerNanosByEpoch.headMap(visibleEpoch, true).clear();
-        if (isNextEpochLate(job.getCompleted().epoch(), MAX_COMPLETION_TIME)
+        if (isNextEpochLate(
+                        tracker.getLowestCommittedEpoch(job),
+                        MAX_COMPLETION_TIME.plus(job.permitsLaneCommits() ? LANE_REPORT_INTERVAL : Duration.ZERO))
                 || isNextEpochLate(visibleEpoch, MAX_PUBLICATION_TIME)) {
             delayDeadlineNanos = clock.getNanos() + MEMORY.toNanos();
         }

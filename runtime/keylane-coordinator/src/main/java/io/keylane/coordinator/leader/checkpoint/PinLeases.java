@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The pin requests and leases of one job. Pins are replicated; a new leader gives each a full lease.
  *
  * <p>A running job pins its next aligned checkpoint, which no replica can have passed. If none completes in time, the last
- * completed one is pinned if it is aligned. Several clients may then share it, each with its own entry in the job's pins.
+ * completed one is pinned if it is aligned, and no lane can have passed it. Several clients may then share it, each with its own entry in the job's pins.
  */
 public final class PinLeases {
     private record Request(
@@ -68,7 +68,7 @@ public final class PinLeases {
 
     /** Fails the requests that no further commit of {@code job} can satisfy. */
     public void refuseRequests(JobRecord job, boolean hasWorkers) {
-        if (job.recoveryPoint().isAligned() || !hasRequest()) {
+        if (job.recoveryPoint().isAligned() || job.mayHaveUnrecordedCommits() || !hasRequest()) {
             return;
         }
         Failure failure = job.lifecycle().failure();
@@ -130,6 +130,7 @@ public final class PinLeases {
             }
         }
         boolean isOverdue = hasRequest()
+                && !job.mayHaveUnrecordedCommits()
                 && requests.element().acceptsCommit(job)
                 && (!job.lifecycle().isActive()
                         || context.clock.hasElapsed(requests.element().arrivalNanos(), context.timeouts.proposal()));

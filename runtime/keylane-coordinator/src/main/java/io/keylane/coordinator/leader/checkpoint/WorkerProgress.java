@@ -23,6 +23,15 @@ public final class WorkerProgress {
     public long acknowledgedEpoch;
     public long publishedEpoch;
     long visibleEpoch;
+
+    /** The last epoch that the lane knows to be committed. */
+    long committedEpoch;
+
+    long reportNumber;
+
+    /** The leader's wall-clock time at the last report, or 0. */
+    long reportEpochMillis;
+
     StreamPosition stream = StreamPosition.NONE;
     /** The triggered epoch at which the worker last asked for a checkpoint, or -1. */
     long checkpointRequestEpoch = -1;
@@ -40,7 +49,11 @@ public final class WorkerProgress {
         this.worker = worker;
     }
 
-    void mergeReport(WorkerReport report, long committedEpoch) {
+    public StreamPosition getStream() {
+        return stream;
+    }
+
+    void mergeReport(WorkerReport report, long recordedEpoch) {
         for (EpochAcknowledgment acknowledgment : report.acknowledgments()) {
             if (acknowledgment.taskWatermarks().length != worker.tasks().length) {
                 throw new MalformedBytesException("An acknowledgment has %d taskWatermarks, expected %d"
@@ -49,8 +62,10 @@ public final class WorkerProgress {
             acknowledgments.put(acknowledgment.epoch(), acknowledgment);
             acknowledgedEpoch = Math.max(acknowledgedEpoch, acknowledgment.epoch());
         }
-        discardAcknowledgments(committedEpoch);
+        discardAcknowledgments(recordedEpoch);
         hasReported = true;
+        committedEpoch = Math.max(committedEpoch, report.committedEpoch());
+        reportNumber = Math.max(reportNumber, report.reportNumber());
         isTakeoverComplete |= report.isTakeoverComplete();
         publishedEpoch = Math.max(publishedEpoch, report.publishedEpoch());
         visibleEpoch = Math.max(visibleEpoch, report.visibleEpoch());
@@ -66,9 +81,14 @@ public final class WorkerProgress {
         }
     }
 
-    /** Keeps that of {@code committedEpoch}, which a partial checkpoint repeats if the worker has not advanced. */
-    void discardAcknowledgments(long committedEpoch) {
-        acknowledgments.headMap(committedEpoch, false).clear();
+    /** Keeps that of {@code recordedEpoch}, which a partial checkpoint repeats if the worker has not advanced. */
+    void discardAcknowledgments(long recordedEpoch) {
+        acknowledgments.headMap(recordedEpoch, false).clear();
+    }
+
+    /** Returns whether the lane has a durable epoch that only a Raft entry can commit. */
+    boolean isAwaitingRecord(long recordedEpoch) {
+        return acknowledgedEpoch > Math.max(committedEpoch, recordedEpoch);
     }
 
     /** Returns why the worker delays {@code epoch}, or null if it does not. */

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What all parts of one leadership share. */
 public final class LeaderContext {
+    /** A leadership can make 100 requests per second for 300 years. */
+    private static final int REQUEST_BITS = 40;
+
     public final Environment environment;
     public final CoordinatorSettings settings;
     public final CoordinatorSettings.Timeouts timeouts;
@@ -24,6 +27,7 @@ public final class LeaderContext {
     public final BackupBarrier barrier;
     private final AtomicLong sentMessageCount;
     private long sequenceNumber;
+    private long requestCount;
 
     public LeaderContext(
             Environment environment,
@@ -50,6 +54,11 @@ public final class LeaderContext {
 
     public long allocateSequenceNumber() {
         return ++sequenceNumber;
+    }
+
+    /** Returns a number that exceeds all earlier ones, also those of earlier leaders. */
+    public long allocateRequestId() {
+        return (getDirectiveTerm() << REQUEST_BITS) + ++requestCount;
     }
 
     public void sendMessage(String nodeName, Message message) {

@@ -91,7 +91,7 @@ public final class EditScheduler {
                     request,
                     EditStatus.REFUSED,
                     Objects.requireNonNull(edited.lifecycle().failure()).message());
-        } else if (job != null && job.hasCompletedAfter(request.replacedCheckpoint())) {
+        } else if (job != null && job.mayHaveCommittedAfter(request.replacedCheckpoint())) {
             return createDirective(
                     request,
                     EditStatus.FENCED,

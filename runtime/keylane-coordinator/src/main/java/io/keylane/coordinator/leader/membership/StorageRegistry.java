@@ -365,9 +365,12 @@ public final class StorageRegistry {
     }
 
     private static boolean isAhead(StorageJobReport report, JobRecord job, ShardCommits commits) {
+        boolean hasUnknownCommit = job.mayHaveUnrecordedCommits()
+                ? report.leads() != null && report.leads().hasLaterDirective(commits)
+                : report.highestApplied().isAfter(job.recoveryPoint().getHighestCommit())
+                        || (report.leads() != null && report.leads().isAfter(commits));
         return report.highestAttempt() > job.attempt().number()
-                || report.highestApplied().isAfter(job.recoveryPoint().getHighestCommit())
-                || (report.leads() != null && report.leads().isAfter(commits))
+                || hasUnknownCommit
                 || report.placementVersion() > job.placement().version();
     }
 
@@ -434,7 +437,7 @@ public final class StorageRegistry {
                 job.pins(),
                 job.recoveryPoint().getEventTime().getComparisonLimit(),
                 job.recoveryPoint().computeShardLeads(),
-                new int[0]);
+                job.computeShardFences());
     }
 
     /** Omits a job whose last commit lacks its backup, unless full disks prevent that: they need directives to trim their logs. */

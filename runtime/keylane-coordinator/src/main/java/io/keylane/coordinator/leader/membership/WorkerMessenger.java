@@ -4,6 +4,7 @@ import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.LaneSchedule;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.ControlMessage.Dismissal;
@@ -19,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerMessenger {
     /** The part of a directive that is not replicated. {@code getTriggeredEpoch} is lower for a worker that lags. */
     public record Progress(
-            ToLongFunction<WorkerSession> getTriggeredEpoch, long alignedEpoch, boolean areSourcesPaused) {
-        public static final Progress NONE = new Progress(session -> 0, 0, false);
+            ToLongFunction<WorkerSession> getTriggeredEpoch,
+            long alignedEpoch,
+            boolean areSourcesPaused,
+            @Nullable LaneSchedule schedule,
+            long reportNumber) {
+        public static final Progress NONE = new Progress(session -> 0, 0, false, null, 0);
     }
 
     private final LeaderContext context;
@@ -111,8 +116,9 @@ public final class WorkerMessenger {
                         job == null ? Map.of() : computeSourceWatermarks(job),
                         job != null && job.permitsSecondReplayPass(),
                         job == null ? new int[0] : job.listResumedFlows(),
-                        false,
-                        null));
+                        job != null && job.permitsLaneCommits(),
+                        progress.schedule(),
+                        progress.reportNumber()));
     }
 
     private static Map<String, Long> computeSourceWatermarks(JobRecord job) {
