@@ -10,12 +10,33 @@
   </parent>
 
   <artifactId>keylane-parquet</artifactId>
-  <description>Parquet files for TableSource.</description>
+  <description>Parquet files and Delta Lake tables for TableSource.</description>
+
+  <properties>
+    <delta.version>4.4.1</delta.version>
+  </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
       <artifactId>keylane-files</artifactId>
+    </dependency>
+    <!-- The exclusions are the clients of a catalog service. -->
+    <dependency>
+      <groupId>io.delta</groupId>
+      <artifactId>delta-kernel-defaults</artifactId>
+      <version>${delta.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>io.unitycatalog</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.delta</groupId>
+      <artifactId>delta-kernel-api</artifactId>
+      <version>${delta.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.parquet</groupId>

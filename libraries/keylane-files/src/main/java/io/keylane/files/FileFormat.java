@@ -15,7 +15,12 @@ interface FileFormat<T> {
     }
 
     /** {@code channel} is open for {@code file}. */
-    BlockReader<T> openFile(Path file, FileChannel channel) throws IOException;
+    BlockReader<T> openFile(DataFile file, FileChannel channel) throws IOException;
+
+    /** See {@link TableFormat#openDeltaTable}. */
+    default LakeTable openDeltaTable(Path directory) {
+        throw LakeTables.createDeltaFormatError(directory);
+    }
 
     /** Returns what error messages call a record. */
     String getRecordName();

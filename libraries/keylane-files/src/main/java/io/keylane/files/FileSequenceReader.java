@@ -185,13 +185,13 @@ final class FileSequenceReader<T> implements SourceReader<T> {
     private void splitFiles(Path root, List<PartitionOffset> startOffsets) {
         try {
             try {
-                InputSnapshot snapshot = InputSnapshot.findOrTakeSnapshot(root);
+                InputSnapshot snapshot = InputSnapshot.findOrTakeSnapshot(root, format);
                 InputFiles files = snapshot.getFiles();
                 List<PartitionOffset> partitions = files.sortPartitions(startOffsets);
                 previewFiles(snapshot, partitions.subList(1, partitions.size()));
                 for (int index = 0; index < partitions.size(); index++) {
                     PartitionOffset partition = partitions.get(index);
-                    Path file = files.findFile(partition);
+                    Path file = files.findFile(partition).path();
                     splitFile(files, file, partition);
                     if (index == partitions.size() - 1) {
                         // This may be the end of the source, so the check comes as late as it can.
@@ -226,9 +226,10 @@ final class FileSequenceReader<T> implements SourceReader<T> {
 
     private void previewFile(InputSnapshot snapshot, PartitionOffset start, int batchLineCount)
             throws InterruptedException {
-        Path file = snapshot.getFiles().findFile(start);
+        Path file = snapshot.getFiles().findFile(start).path();
         try (FileChannel channel = InputFiles.openChannel(file);
-                FileFormat.BlockReader<T> parser = format.openFile(file, channel)) {
+                FileFormat.BlockReader<T> parser =
+                        format.openFile(snapshot.getFiles().findFile(start), channel)) {
             boolean hasLines;
             do {
                 waitUntilQueuedBytesAtMost(MAX_QUEUED_BYTES);
@@ -247,7 +248,7 @@ final class FileSequenceReader<T> implements SourceReader<T> {
         try (FileChannel channel = InputFiles.openChannel(file)) {
             FileTime modificationTime = Files.getLastModifiedTime(file);
             files.requireIdentity(start, channel);
-            try (FileFormat.BlockReader<T> parser = format.openFile(file, channel)) {
+            try (FileFormat.BlockReader<T> parser = format.openFile(files.findFile(start), channel)) {
                 queueLines(parser, file, start, modificationTime);
             }
         } catch (IOException exception) {

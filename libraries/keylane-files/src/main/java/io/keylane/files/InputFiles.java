@@ -9,17 +9,13 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -29,26 +25,28 @@ final class InputFiles {
     private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
 
     private final Path root;
-    private final List<Path> files;
+    private final List<DataFile> files;
 
-    private InputFiles(Path root, List<Path> files) {
+    private InputFiles(Path root, List<DataFile> files) {
         this.root = root;
         this.files = files;
     }
 
     /** @throws ConnectorException if {@code root} has no file */
-    static InputFiles listFiles(Path root) {
-        List<Path> files = new ArrayList<>();
+    static InputFiles listFiles(Path root, FileFormat<?> format) {
+        List<DataFile> files;
         try {
-            Files.walkFileTree(
-                    root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new FileCollector(root, files));
+            files = FileCollector.collectFiles(
+                    root, directory -> LakeTables.findTable(directory, format::openDeltaTable));
         } catch (IOException exception) {
             throw createReadError(root, exception);
         }
         if (files.isEmpty()) {
             throw new ConnectorException("The input directory %s has no file".formatted(root));
         }
-        return new InputFiles(root, files.stream().sorted().toList());
+        return new InputFiles(
+                root,
+                files.stream().sorted(Comparator.comparing(DataFile::path)).toList());
     }
 
     static ConnectorException createReadError(Path path, @Nullable IOException exception) {
@@ -77,7 +75,7 @@ final class InputFiles {
         throw new ConnectorException((isCompressed ? "After decompression, " : "") + mismatch);
     }
 
-    List<Path> getFiles() {
+    List<DataFile> getFiles() {
         return files;
     }
 
@@ -86,15 +84,15 @@ final class InputFiles {
     }
 
     /**
-     * Reads the whole file. The identity changes with its content and with the number of files, because a job that has
+     * Reads the whole file. The identity changes with its content, its version and the number of files, because a job that has
      * passed the end of its input would treat the records of an added file as late. It does not depend on the root.
      */
     String computeIdentity(int partition) {
-        Path file = files.get(partition);
-        try (FileChannel channel = openChannel(file)) {
+        DataFile file = files.get(partition);
+        try (FileChannel channel = openChannel(file.path())) {
             return computeIdentity(file, channel);
         } catch (IOException exception) {
-            throw createReadError(file, exception);
+            throw createReadError(file.path(), exception);
         }
     }
 
@@ -106,15 +104,16 @@ final class InputFiles {
         return FileChannel.open(file);
     }
 
-    private String computeIdentity(Path file, FileChannel channel) throws IOException {
+    private String computeIdentity(DataFile file, FileChannel channel) throws IOException {
         CRC32C checksum = new CRC32C();
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(CHECKSUM_BUFFER_BYTES, channel.size() + 1));
         while (channel.read(buffer.clear()) > 0) {
             checksum.update(buffer.flip());
         }
+        checksum.update(file.version().getBytes(StandardCharsets.UTF_8));
         return "%s (bytes=%d, crc32c=%08x, fileCount=%d)"
                 .formatted(
-                        file.equals(root) ? file.getFileName() : root.relativize(file),
+                        file.path().equals(root) ? root.getFileName() : root.relativize(file.path()),
                         channel.position(),
                         checksum.getValue(),
                         files.size());
@@ -123,13 +122,16 @@ final class InputFiles {
     /** Returns {@code partitions} in the {@link FileOrder}. */
     List<PartitionOffset> sortPartitions(List<PartitionOffset> partitions) {
         return partitions.stream()
-                .map(partition -> Map.entry(FileOrder.createSortKey(root.relativize(findFile(partition))), partition))
+                .map(partition -> Map.entry(
+                        FileOrder.createSortKey(
+                                root.relativize(findFile(partition).path())),
+                        partition))
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
                 .toList();
     }
 
-    Path findFile(PartitionOffset partition) {
+    DataFile findFile(PartitionOffset partition) {
         if (partition.partition() >= files.size()) {
             throw createChangeError(partition);
         }
@@ -146,39 +148,5 @@ final class InputFiles {
     private ConnectorException createChangeError(PartitionOffset partition) {
         return new ConnectorException("The input %s has changed since the job started: expected the file %s"
                 .formatted(root, partition.identity()));
-    }
-
-    /** Enters no hidden directory, and ignores a hidden entry that has vanished or is unreadable. */
-    private static final class FileCollector extends SimpleFileVisitor<Path> {
-        private final Path root;
-        private final List<Path> files;
-
-        FileCollector(Path root, List<Path> files) {
-            this.root = root;
-            this.files = files;
-        }
-
-        @Override
-        public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-            return isHidden(directory) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
-        }
-
-        @Override
-        public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            if (!isHidden(file)) {
-                files.add(file);
-            }
-            return FileVisitResult.CONTINUE;
-        }
-
-        @Override
-        public FileVisitResult visitFileFailed(Path file, IOException exception) throws IOException {
-            return isHidden(file) ? FileVisitResult.CONTINUE : super.visitFileFailed(file, exception);
-        }
-
-        private boolean isHidden(Path path) {
-            String name = String.valueOf(path.getFileName());
-            return !path.equals(root) && (name.startsWith(".") || name.startsWith("_"));
-        }
     }
 }

@@ -8,10 +8,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** All files of a source as this process discovered them, so that a reader also notices a change of other readers' files. */
@@ -22,30 +21,31 @@ final class InputSnapshot {
     private record FileVersion(long byteCount, FileTime modificationTime) {}
 
     private final Path root;
+    private final FileFormat<?> format;
     private final InputFiles files;
     private final List<FileVersion> versions = new ArrayList<>();
     private final List<PartitionOffset> partitions = new ArrayList<>();
 
-    private InputSnapshot(Path root) {
+    private InputSnapshot(Path root, FileFormat<?> format) {
         this.root = root;
-        this.files = InputFiles.listFiles(root);
-        DeltaLog.checkFiles(files.getFiles());
+        this.format = format;
+        this.files = InputFiles.listFiles(root, format);
         for (int partition = 0; partition < files.getCount(); partition++) {
-            versions.add(readVersion(files.getFiles().get(partition)));
+            versions.add(readVersion(files.getFiles().get(partition).path()));
             partitions.add(new PartitionOffset(partition, files.computeIdentity(partition), 0));
         }
     }
 
     /** Reads all files. */
-    static InputSnapshot takeSnapshot(Path root) {
-        InputSnapshot snapshot = new InputSnapshot(root);
+    static InputSnapshot takeSnapshot(Path root, FileFormat<?> format) {
+        InputSnapshot snapshot = new InputSnapshot(root, format);
         SNAPSHOTS_BY_ROOT.put(root, snapshot);
         return snapshot;
     }
 
-    static InputSnapshot findOrTakeSnapshot(Path root) {
+    static InputSnapshot findOrTakeSnapshot(Path root, FileFormat<?> format) {
         InputSnapshot snapshot = SNAPSHOTS_BY_ROOT.get(root);
-        return snapshot == null ? takeSnapshot(root) : snapshot;
+        return snapshot == null ? takeSnapshot(root, format) : snapshot;
     }
 
     List<PartitionOffset> listPartitions() {
@@ -58,21 +58,24 @@ final class InputSnapshot {
 
     /** Reads only the files whose size or time differs, and throws a {@link ConnectorException} if the input has changed. */
     void checkUnchanged() {
-        Set<Path> addedFiles = new HashSet<>(InputFiles.listFiles(root).getFiles());
+        Map<Path, String> versionsByPath = new HashMap<>();
+        InputFiles.listFiles(root, format).getFiles().forEach(file -> versionsByPath.put(file.path(), file.version()));
         for (int partition = 0; partition < files.getCount(); partition++) {
-            Path file = files.getFiles().get(partition);
-            if (!addedFiles.remove(file)) {
-                throw createChangeError(file, "removed");
+            DataFile file = files.getFiles().get(partition);
+            String version = versionsByPath.remove(file.path());
+            if (!file.version().equals(version)) {
+                throw createChangeError(
+                        file.path(), version == null ? "removed" : "given other rows or columns by its table");
             }
             checkUnmodified(partition);
         }
-        if (!addedFiles.isEmpty()) {
-            throw createChangeError(addedFiles.iterator().next(), "added");
+        if (!versionsByPath.isEmpty()) {
+            throw createChangeError(versionsByPath.keySet().iterator().next(), "added");
         }
     }
 
     void checkUnmodified(int partition) {
-        Path file = files.getFiles().get(partition);
+        Path file = files.getFiles().get(partition).path();
         if (!readVersion(file).equals(versions.get(partition))
                 && !files.computeIdentity(partition)
                         .equals(partitions.get(partition).identity())) {

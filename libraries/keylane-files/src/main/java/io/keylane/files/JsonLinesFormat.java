@@ -8,18 +8,17 @@ import io.keylane.json.LineBlock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.Objects;
 
 record JsonLinesFormat<T>(JsonFormat<T> format) implements FileFormat<T> {
     @Override
-    public BlockReader<T> openFile(Path file, FileChannel channel) throws IOException {
+    public BlockReader<T> openFile(DataFile file, FileChannel channel) throws IOException {
         InputStream input = InputFiles.openContent(
-                file,
+                file.path(),
                 channel,
                 signature -> signature == FileSignature.JSON_ARRAY && !readsObjects()
                         ? null
-                        : signature.describeMismatch(file));
+                        : signature.describeMismatch(file.path()));
         JsonLinesParser<T> parser = format.parseLines(input);
         return new BlockReader<>() {
             @Override

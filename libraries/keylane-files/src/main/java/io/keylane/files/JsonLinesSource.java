@@ -45,7 +45,7 @@ public final class JsonLinesSource<T> implements Source<T> {
     @Override
     public synchronized List<PartitionOffset> discoverPartitions() {
         if (partitions == null) {
-            partitions = InputSnapshot.takeSnapshot(path).listPartitions();
+            partitions = InputSnapshot.takeSnapshot(path, format).listPartitions();
         }
         return partitions;
     }

@@ -28,7 +28,7 @@ public record PartitionDirectory(Path path, String columnName, String value) {
     }
 
     /** Decodes each %XX. Unlike in a query, a plus sign or another percent sign stands for itself. */
-    static String decodeEscapes(String text) {
+    public static String decodeEscapes(String text) {
         return URLDecoder.decode(
                 text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
     }
@@ -38,10 +38,7 @@ public record PartitionDirectory(Path path, String columnName, String value) {
             throw new ConnectorException(
                     "The partition directory %s may mean null or the string. Rename it to '%s=%s' for null"
                             .formatted(path, columnName, NULL_VALUE));
-        } else if (value.equals(NULL_VALUE) || value.equals(AMBIGUOUS_VALUE)) {
-            generator.writeNullField(property.name().getValue());
-        } else {
-            TextCells.writeField(value, property, generator);
         }
+        property.writeText(value.equals(NULL_VALUE) || value.equals(AMBIGUOUS_VALUE) ? null : value, generator);
     }
 }

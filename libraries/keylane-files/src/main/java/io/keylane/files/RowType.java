@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Matches the columns of a table, or the fields of a nested value, with the properties of a class. */
 public final class RowType {
@@ -21,6 +22,15 @@ public final class RowType {
      * @param isRequired false if the property is derived, or belongs to a subtype
      */
     public record Property(SerializedString name, List<String> acceptedNames, ValueType type, boolean isRequired) {
+        /** Writes this property with the value that the untyped {@code text} has for its type. */
+        public void writeText(@Nullable String text, JsonGenerator generator) throws IOException {
+            if (text == null) {
+                generator.writeNullField(name.getValue());
+            } else {
+                TextCells.writeField(text, this, generator);
+            }
+        }
+
         /** Returns the indexes of the best matches. Names may differ in case, spaces, hyphens and underscores. */
         private int[] findIndexes(List<String> columnNames) {
             for (String acceptedName : acceptedNames) {

@@ -22,4 +22,9 @@ public interface TableFormat {
 
     /** {@code channel} is open for {@code file}. */
     RowReader openFile(Path file, FileChannel channel, RowType type) throws IOException;
+
+    /** Reads the log of the Delta Lake table in {@code directory}, which needs a reader for Parquet. */
+    default LakeTable openDeltaTable(Path directory) {
+        throw LakeTables.createDeltaFormatError(directory);
+    }
 }

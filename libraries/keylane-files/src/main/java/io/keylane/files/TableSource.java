@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /**
  * Reads CSV or Parquet files as {@link JsonLinesSource} reads its own. Each row binds by the rules of {@link JsonFormat}, and its offset
@@ -20,15 +21,20 @@ public final class TableSource {
 
     /** Each property of {@code rowClass} must have a column. Other columns are ignored. */
     public static <T> JsonLinesSource<T> create(Path path, TableFormat format, Class<T> rowClass) {
-
         return new JsonLinesSource<>(
                 path, new RowFormat<>(format, new RowType(rowClass), JsonFormat.forClass(rowClass)), true);
     }
 
     private record RowFormat<T>(TableFormat tableFormat, RowType type, JsonFormat<T> format) implements FileFormat<T> {
         @Override
-        public BlockReader<T> openFile(Path file, FileChannel channel) throws IOException {
-            return new RowBlockReader<>(tableFormat.openFile(file, channel, type), format);
+        public BlockReader<T> openFile(DataFile file, FileChannel channel) throws IOException {
+            TableFormat fileFormat = Objects.requireNonNullElse(file.format(), tableFormat);
+            return new RowBlockReader<>(fileFormat.openFile(file.path(), channel, type), format);
+        }
+
+        @Override
+        public LakeTable openDeltaTable(Path directory) {
+            return tableFormat.openDeltaTable(directory);
         }
 
         @Override

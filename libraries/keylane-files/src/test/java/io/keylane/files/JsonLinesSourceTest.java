@@ -427,7 +427,9 @@ class JsonLinesSourceTest {
                     Files.delete(writeFile("_temporary/part", ""));
                     Files.delete(directory.resolve("_temporary"));
                 },
-                () -> assertThat(InputFiles.listFiles(directory).getFiles()).containsExactly(file));
+                () -> assertThat(InputFiles.listFiles(directory, new JsonLinesFormat<>(JsonFormat.forClass(Long.class)))
+                                .getFiles())
+                        .containsExactly(new DataFile(file)));
     }
 
     @Test

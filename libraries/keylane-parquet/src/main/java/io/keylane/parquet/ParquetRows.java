@@ -10,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -24,8 +23,6 @@ import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.RecordReader;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the rows of one Parquet file. */
@@ -35,36 +32,36 @@ final class ParquetRows implements TableFormat.RowReader {
     private final ParquetMetadata footer;
     private final PageCodecs codecs;
     private final PageMemory memory;
-    private final RowType.Columns columns;
-    private final List<RowType.Property> properties;
-    private final MessageType projection;
-    private final ValueWriter writer = new ValueWriter();
+    private final Projection projection;
+    private final ValueWriter writer;
     private @Nullable RecordReader<Group> rows;
     private @Nullable Group row;
     private int groupIndex;
     private long groupEndNumber;
     private long rowNumber;
 
-    ParquetRows(FileChannel channel, ParquetMetadata footer, RowType type, PageCodecs codecs, PageMemory memory) {
+    ParquetRows(
+            FileChannel channel,
+            ParquetMetadata footer,
+            Projection projection,
+            ValueWriter writer,
+            PageCodecs codecs,
+            PageMemory memory) {
         this.file = codecs.file();
         this.channel = channel;
         this.footer = footer;
         this.codecs = codecs;
         this.memory = memory;
-        MessageType schema = footer.getFileMetaData().getSchema();
-        columns = type.matchColumns(
-                file, schema.getFields().stream().map(Type::getName).toList());
-        properties = List.copyOf(columns.propertiesByIndex().values());
-        projection = new MessageType(
-                schema.getName(),
-                columns.propertiesByIndex().keySet().stream()
-                        .map(schema.getFields()::get)
-                        .toList());
+        this.projection = projection;
+        this.writer = writer;
     }
 
     @Override
     public long readRow(long minNumber) throws IOException {
         long nextNumber = Math.max(minNumber, rowNumber + 1);
+        while (projection.isDeleted().test(nextNumber - 1)) {
+            nextNumber++;
+        }
         try {
             if (nextNumber > groupEndNumber && !openRowGroup(nextNumber)) {
                 return -1;
@@ -92,9 +89,10 @@ final class ParquetRows implements TableFormat.RowReader {
             groupEndNumber += footer.getBlocks().get(groupIndex++).getRowCount();
         }
         rows = new ColumnIOFactory(footer.getFileMetaData().getCreatedBy())
-                .getColumnIO(projection)
+                .getColumnIO(projection.storedSchema())
                 .getRecordReader(
-                        openPages(footer.getBlocks().get(groupIndex - 1)), new GroupRecordConverter(projection));
+                        openPages(footer.getBlocks().get(groupIndex - 1)),
+                        new GroupRecordConverter(projection.schema()));
         return true;
     }
 
@@ -120,14 +118,14 @@ final class ParquetRows implements TableFormat.RowReader {
 
     @Override
     public void writeFields(JsonGenerator generator) throws IOException {
-        for (int index = 0; index < properties.size(); index++) {
-            RowType.Property property = properties.get(index);
+        for (int index = 0; index < projection.properties().size(); index++) {
+            RowType.Property property = projection.properties().get(index);
             generator.writeFieldName(property.name());
             try {
                 writer.writeField(Objects.requireNonNull(row), index, property.type(), generator);
             } catch (ScalarValues.TypeMismatchException exception) {
                 throw new ConnectorException("In the column '%s' of %s, %s"
-                        .formatted(projection.getFieldName(index), file, exception.getMessage()));
+                        .formatted(projection.schema().getFieldName(index), file, exception.getMessage()));
             } catch (MalformedBytesException exception) {
                 throw new MalformedBytesException("field '%s': %s".formatted(property.name(), exception.getMessage()));
             } catch (DateTimeException | ArithmeticException | NumberFormatException exception) {
@@ -135,7 +133,7 @@ final class ParquetRows implements TableFormat.RowReader {
                         "field '%s': the value is out of the range of its Parquet type".formatted(property.name()));
             }
         }
-        columns.writeDirectoryFields(generator);
+        projection.constantFields().writeFields(generator);
     }
 
     @Override

@@ -1,19 +1,25 @@
 package io.keylane.parquet;
 
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.files.ValueType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.JulianFields;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.parquet.example.data.Group;
@@ -41,12 +47,17 @@ final class ScalarValues {
     private static final Set<Class<?>> INTEGER_CLASSES =
             Set.of(Long.class, Integer.class, Short.class, Byte.class, BigInteger.class);
     private static final Set<Class<?>> BINARY_CLASSES = Set.of(byte[].class, ByteBuffer.class);
-    private static final Set<Class<?>> ZONED_CLASSES = Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class);
+    private static final Set<Class<?>> ZONED_CLASSES = Set.of(
+            Instant.class, OffsetDateTime.class, ZonedDateTime.class, Date.class, Timestamp.class, Calendar.class);
     private static final long EPOCH_JULIAN_DAY = LocalDate.EPOCH.getLong(JulianFields.JULIAN_DAY);
 
-    private ScalarValues() {}
+    private final @Nullable ZoneId localTimeZone;
 
-    static Object convertValue(Group group, int field, int index, ValueType target) {
+    ScalarValues(@Nullable ZoneId localTimeZone) {
+        this.localTimeZone = localTimeZone;
+    }
+
+    Object convertValue(Group group, int field, int index, ValueType target) {
         PrimitiveType type = group.getType().getType(field).asPrimitiveType();
         Object value =
                 switch (type.getPrimitiveTypeName()) {
@@ -72,12 +83,10 @@ final class ScalarValues {
 
     /** Returns null unless the binding would misread or refuse each value of {@code type}. */
     private static @Nullable String findRemedy(Object value, PrimitiveType type, Class<?> targetClass) {
-        if (type.getLogicalTypeAnnotation() instanceof LogicalTypeAnnotation.TimestampLogicalTypeAnnotation timestamp) {
-            if (timestamp.isAdjustedToUTC() && targetClass == LocalDateTime.class) {
-                return "It is in UTC, so use Instant";
-            } else if (!timestamp.isAdjustedToUTC() && ZONED_CLASSES.contains(targetClass)) {
-                return "It has no time zone, so use LocalDateTime";
-            }
+        if (type.getLogicalTypeAnnotation() instanceof LogicalTypeAnnotation.TimestampLogicalTypeAnnotation timestamp
+                && timestamp.isAdjustedToUTC()
+                && targetClass == LocalDateTime.class) {
+            return "It is in UTC, so use Instant";
         }
         // The binding would decode text as Base64.
         return BINARY_CLASSES.contains(targetClass) && !(value instanceof byte[])
@@ -96,7 +105,7 @@ final class ScalarValues {
         return value;
     }
 
-    private static Object convertInteger(long value, PrimitiveType type, ValueType target) {
+    private Object convertInteger(long value, PrimitiveType type, ValueType target) {
         LogicalTypeAnnotation logicalType = type.getLogicalTypeAnnotation();
         if (logicalType instanceof DecimalLogicalTypeAnnotation decimal) {
             return BigDecimal.valueOf(value, decimal.getScale());
@@ -109,16 +118,35 @@ final class ScalarValues {
                             .toNanos())
                     .toString();
         } else if (logicalType instanceof LogicalTypeAnnotation.TimestampLogicalTypeAnnotation timestamp) {
-            return convertTimestamp(
-                    Instant.EPOCH.plus(
-                            value, ChronoUnit.valueOf(timestamp.getUnit().name())),
-                    timestamp.isAdjustedToUTC(),
-                    target);
+            Instant time = Instant.EPOCH.plus(
+                    value, ChronoUnit.valueOf(timestamp.getUnit().name()));
+            boolean needsZone = !timestamp.isAdjustedToUTC()
+                    && (target.isNumber()
+                            || (ZONED_CLASSES.contains(target.getValueClass()) && !target.hasCustomDeserializer()));
+            return needsZone
+                    ? convertTimestamp(resolveLocalTime(time, type, target), true, target)
+                    : convertTimestamp(time, timestamp.isAdjustedToUTC(), target);
         } else if (logicalType instanceof LogicalTypeAnnotation.IntLogicalTypeAnnotation integer
                 && !integer.isSigned()) {
             return new BigInteger(Long.toUnsignedString(value & (-1L >>> (Long.SIZE - integer.getBitWidth()))));
         }
         return value;
+    }
+
+    private Instant resolveLocalTime(Instant storedTime, PrimitiveType type, ValueType target) {
+        if (localTimeZone == null) {
+            throw new TypeMismatchException(
+                    type,
+                    target,
+                    "It has no time zone, so use LocalDateTime, or name its zone with ParquetFormat.withLocalTimeZone");
+        }
+        LocalDateTime time = LocalDateTime.ofInstant(storedTime, ZoneOffset.UTC);
+        List<ZoneOffset> offsets = localTimeZone.getRules().getValidOffsets(time);
+        if (offsets.size() != 1) {
+            throw new MalformedBytesException(
+                    "the clocks of %s skip or repeat this local time".formatted(localTimeZone));
+        }
+        return time.toInstant(offsets.get(0));
     }
 
     private static Instant decodeInt96(Binary value) {

@@ -11,6 +11,7 @@ import java.time.DateTimeException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,11 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class ValueWriter {
     private static final JsonFactory JSON = new JsonFactory();
 
+    private final ScalarValues scalars;
     private final Map<ValueType, RowType> rowTypes = new HashMap<>();
 
     /** The hash code of a type would visit all its fields, for each value. */
     private final IdentityHashMap<Type, Map<ValueType, Map<Integer, RowType.Property>>> propertiesByStruct =
             new IdentityHashMap<>();
+
+    ValueWriter(ScalarValues scalars) {
+        this.scalars = scalars;
+    }
 
     void writeField(Group group, int field, ValueType target, JsonGenerator generator) throws IOException {
         int valueCount = group.getFieldRepetitionCount(field);
@@ -50,7 +56,7 @@ final class ValueWriter {
         Type type = parent.getType().getType(field);
         LogicalTypeAnnotation logicalType = type.getLogicalTypeAnnotation();
         if (type.isPrimitive()) {
-            generator.writeObject(ScalarValues.convertValue(parent, field, index, target));
+            generator.writeObject(scalars.convertValue(parent, field, index, target));
         } else if (logicalType instanceof LogicalTypeAnnotation.ListLogicalTypeAnnotation
                 || wrapsListElement(type, parent.getType())) {
             writeField(parent.getGroup(field, index), 0, target, generator);
@@ -63,9 +69,11 @@ final class ValueWriter {
     }
 
     /** The format's rules for the lists of older writers name the exceptions. */
-    private static boolean wrapsListElement(Type type, Type parent) {
+    static boolean wrapsListElement(Type type, Type parent) {
         return LogicalTypeAnnotation.listType().equals(parent.getLogicalTypeAnnotation())
+                && !type.isPrimitive()
                 && type.asGroupType().getFieldCount() == 1
+                && !type.asGroupType().getType(0).isRepetition(Type.Repetition.REPEATED)
                 && !type.getName().equals("array")
                 && !type.getName().equals(parent.getName() + "_tuple");
     }
@@ -85,31 +93,28 @@ final class ValueWriter {
         generator.writeEndObject();
     }
 
-    /** A map may lack values. It is then a sequence of its keys, or each value is null. */
+    /** A map may lack values. It is then a sequence of its keys, or each value is null. A repeated key has its last value. */
     private void writeMap(Group map, ValueType target, JsonGenerator generator) throws IOException {
-        boolean isKeySequence =
-                target.isSequence() && map.getType().getType(0).asGroupType().getFieldCount() == 1;
-        if (isKeySequence) {
+        if (target.isSequence() && map.getType().getType(0).asGroupType().getFieldCount() == 1) {
             generator.writeStartArray();
-        } else {
-            generator.writeStartObject();
-        }
-        for (int index = 0; index < map.getFieldRepetitionCount(0); index++) {
-            Group entry = map.getGroup(0, index);
-            if (isKeySequence) {
-                writeField(entry, 0, target.getElementType(), generator);
-            } else {
-                String key = formatMapKey(entry, target.getKeyType());
-                RowType.Property property =
-                        target.isBean() ? matchFields(target, List.of(key)).get(0) : null;
-                writeMember(key, property, entry, 1, target, generator);
+            for (int index = 0; index < map.getFieldRepetitionCount(0); index++) {
+                writeField(map.getGroup(0, index), 0, target.getElementType(), generator);
             }
-        }
-        if (isKeySequence) {
             generator.writeEndArray();
-        } else {
-            generator.writeEndObject();
+            return;
         }
+        Map<String, Group> entriesByKey = new LinkedHashMap<>();
+        for (int index = 0; index < map.getFieldRepetitionCount(0); index++) {
+            entriesByKey.put(formatMapKey(map.getGroup(0, index), target.getKeyType()), map.getGroup(0, index));
+        }
+        generator.writeStartObject();
+        for (Map.Entry<String, Group> entry : entriesByKey.entrySet()) {
+            RowType.Property property = target.isBean()
+                    ? matchFields(target, List.of(entry.getKey())).get(0)
+                    : null;
+            writeMember(entry.getKey(), property, entry.getValue(), 1, target, generator);
+        }
+        generator.writeEndObject();
     }
 
     /** A field gets its property's name only if no deserializer, builder, subtype or any-setter may expect its own. */
@@ -158,11 +163,11 @@ final class ValueWriter {
         return rowTypes.computeIfAbsent(target, RowType::new).matchFields(fieldNames);
     }
 
-    private static String formatMapKey(Group entry, ValueType keyType) {
+    private String formatMapKey(Group entry, ValueType keyType) {
         if (!entry.getType().getType(0).isPrimitive() || entry.getFieldRepetitionCount(0) == 0) {
             throw new MalformedBytesException("a key of the map is null or not primitive");
         }
-        Object key = ScalarValues.convertValue(entry, 0, 0, keyType);
+        Object key = scalars.convertValue(entry, 0, 0, keyType);
         return key instanceof byte[] bytes ? Base64.getEncoder().encodeToString(bytes) : key.toString();
     }
 }

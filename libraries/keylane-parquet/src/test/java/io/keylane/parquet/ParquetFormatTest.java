@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +130,56 @@ class ParquetFormatTest {
     }
 
     @Test
+    void readsLocalTimestampAsInstantOnlyInDeclaredZone() throws IOException {
+        record Row(long time) {}
+        String fields = "required int64 time (TIMESTAMP(MILLIS,false));";
+        var format = new ParquetFormat().withLocalTimeZone(ZoneId.of("Europe/Berlin"));
+        long storedMillis = Instant.parse("2026-07-01T12:00:00Z").toEpochMilli();
+        Path file = writeFile(directory, fields, 1, UnaryOperator.identity(), row -> row.append("time", storedMillis));
+
+        assertThatThrownBy(() -> bindRow(file, Row.class)).hasMessageContainingAll("no time zone", "withLocalTimeZone");
+        assertThat(readRows(format, file, Row.class, 1))
+                .containsExactly("1 {'time':%d}".formatted(storedMillis - 7_200_000));
+
+        Files.delete(file);
+        long repeatedMillis = Instant.parse("2026-10-25T02:30:00Z").toEpochMilli();
+        writeFile(directory, fields, 1, UnaryOperator.identity(), row -> row.append("time", repeatedMillis));
+        assertThatThrownBy(() -> readRows(format, file, Row.class, 1))
+                .hasMessageContainingAll("'time'", "skip or repeat");
+    }
+
+    @Test
+    void readsLastValueOfRepeatedMapKey() throws IOException {
+        record Row(Map<String, Integer> limits) {}
+        Path file = writeFile(
+                directory,
+                "required group limits (MAP) { repeated group key_value { required binary key (STRING); optional int32 value; } }",
+                1,
+                UnaryOperator.identity(),
+                row -> {
+                    Group map = row.addGroup("limits");
+                    map.addGroup(0).append("key", "day").append("value", 1);
+                    map.addGroup(0).append("key", "day").append("value", 2);
+                });
+
+        assertThat(bindRow(file, Row.class).limits).isEqualTo(Map.of("day", 2));
+    }
+
+    @Test
+    void readsListWhoseElementHasOneRepeatedField() throws IOException {
+        record Item(List<Integer> values) {}
+        record Row(List<Item> items) {}
+        Path file = writeFile(
+                directory,
+                "optional group items (LIST) { repeated group element { repeated int32 values; } }",
+                1,
+                UnaryOperator.identity(),
+                row -> row.addGroup("items").addGroup(0).append("values", 1).append("values", 2));
+
+        assertThat(bindRow(file, Row.class).items).containsExactly(new Item(List.of(1, 2)));
+    }
+
+    @Test
     void readsTimeThatSparkHasWrittenWithAnOverflow() throws IOException {
         record Row(LocalDateTime time) {}
         LocalDateTime time = LocalDateTime.of(290_000, 12, 30, 23, 0);
@@ -208,10 +259,10 @@ class ParquetFormatTest {
                     expected.add("%d {'note':'%s'}".formatted(expected.size() + 1, note));
                 });
 
-        assertThatThrownBy(() -> readRows(new ParquetFormat(1000), file, Row.class, 1))
+        assertThatThrownBy(() -> readRows(new ParquetFormat(1000, null), file, Row.class, 1))
                 .isInstanceOf(ConnectorException.class)
                 .hasMessageContainingAll(file.toString(), "row group", "larger heap");
-        assertThat(readRows(new ParquetFormat(Files.size(file) / 8), file, Row.class, 1))
+        assertThat(readRows(new ParquetFormat(Files.size(file) / 8, null), file, Row.class, 1))
                 .isEqualTo(expected);
 
         byte[] bytes = Files.readAllBytes(file);
