@@ -5,6 +5,7 @@ import io.keylane.storage.object.ObjectStore;
 import io.keylane.storage.object.ObjectStore.MultipartUpload;
 import io.keylane.storage.object.ObjectStore.VersionedContent;
 import io.keylane.storage.object.ObjectStoreException;
+import io.keylane.storage.object.UploadConflictException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,14 +14,17 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
@@ -33,12 +37,17 @@ import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/** An {@link ObjectStore} on the S3 API. */
+/**
+ * An {@link ObjectStore} on the S3 API.
+ *
+ * <p>MinIO lists multipart uploads only by their exact name. So each open upload has a hidden {@link UploadMarker}, which a prefix finds.
+ */
 record S3Store(S3Client client, String serverName) implements ObjectStore {
     private static final String CONTENT_TYPE = "application/octet-stream";
     private static final String NO_SUCH_KEY = "NoSuchKey";
     private static final String NO_SUCH_UPLOAD = "NoSuchUpload";
     private static final String PRECONDITION_FAILED = "PreconditionFailed";
+    private static final String CONFLICT = "ConditionalRequestConflict";
     private static final int REQUEST_CONCURRENCY = 32;
 
     @Override
@@ -101,14 +110,23 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
 
     @Override
     public boolean tryCreateObject(MultipartUpload upload, byte[] bytes) throws IOException {
+        var hasConflict = new AtomicBoolean();
         Optional<?> response =
-                trySendRequest("write", upload.name(), Set.of(PRECONDITION_FAILED, NO_SUCH_UPLOAD), () -> {
+                trySendRequest("write", upload.name(), Set.of(PRECONDITION_FAILED, NO_SUCH_UPLOAD, CONFLICT), () -> {
                     var request = createCompletion(
-                            upload, List.of(sendPart(upload, 1, List.of(bytes), Md5Utils.md5AsBase64(bytes))));
+                                    upload, List.of(sendPart(upload, 1, List.of(bytes), Md5Utils.md5AsBase64(bytes))))
+                            .overrideConfiguration(options ->
+                                    options.putExecutionAttribute(ConflictRecorder.HAS_CONFLICT, hasConflict));
                     return sendWithOptionalCondition(hasCondition -> client.completeMultipartUpload(
                             request.ifNoneMatch(hasCondition ? "*" : null).build()));
                 });
-        return response.isPresent() || hasContent(upload.name(), bytes);
+        if (response.isPresent() || hasContent(upload.name(), bytes)) {
+            tryDeleteMarker(UploadMarker.forUpload(upload));
+            return true;
+        } else if (hasConflict.get()) {
+            throw new UploadConflictException(upload.name(), serverName);
+        }
+        return false;
     }
 
     /** A request that is repeated after a lost response conflicts with itself. */
@@ -150,6 +168,12 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
 
     @Override
     public Map<String, Long> listObjects(ObjectName directory, String namePrefix) throws IOException {
+        Map<String, Long> sizesByName = listObjectsAndMarkers(directory, namePrefix);
+        sizesByName.keySet().removeIf(UploadMarker::isMarkerName);
+        return sizesByName;
+    }
+
+    private Map<String, Long> listObjectsAndMarkers(ObjectName directory, String namePrefix) throws IOException {
         String prefix = directory.getChildPrefix();
         return sendRequest("list", directory, () -> {
             Map<String, Long> sizesByName = new TreeMap<>();
@@ -180,9 +204,16 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
 
     @Override
     public MultipartUpload startUpload(ObjectName name) throws IOException {
-        return new MultipartUpload(name, sendRequest("write", name, () -> client.createMultipartUpload(
+        var upload = new MultipartUpload(name, sendRequest("write", name, () -> client.createMultipartUpload(
                         request -> request.bucket(name.bucket()).key(name.key()).contentType(CONTENT_TYPE))
                 .uploadId()));
+        try {
+            writeObject(UploadMarker.forUpload(upload).name(), List.of());
+        } catch (ObjectStoreException refusal) {
+            abortUpload(upload);
+            throw refusal;
+        }
+        return upload;
     }
 
     @Override
@@ -234,6 +265,7 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
                     () -> client.headObject(
                             request -> request.bucket(name.bucket()).key(name.key())));
         }
+        tryDeleteMarker(UploadMarker.forUpload(upload));
     }
 
     @Override
@@ -245,13 +277,44 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
                 Set.of(NO_SUCH_UPLOAD),
                 () -> client.abortMultipartUpload(
                         request -> request.bucket(name.bucket()).key(name.key()).uploadId(upload.id())));
+        tryDeleteMarker(UploadMarker.forUpload(upload));
+    }
+
+    private void tryDeleteMarker(UploadMarker marker) throws IOException {
+        try {
+            deleteObject(marker.name());
+        } catch (ObjectStoreException refusal) {
+            // The marker of an ended upload is harmless, and the next listing deletes it.
+        }
     }
 
     @Override
     public List<MultipartUpload> listUploads(ObjectName directory, String namePrefix) throws IOException {
+        List<UploadMarker> markers = listObjectsAndMarkers(directory, namePrefix).keySet().stream()
+                .filter(UploadMarker::isMarkerName)
+                .map(name -> new UploadMarker(directory.resolveChild(name)))
+                .toList();
+        // The prefix also finds the uploads of release 0.5.0, which have no marker.
+        Set<MultipartUpload> uploads =
+                new LinkedHashSet<>(listUploadsByKey(directory, directory.getChildPrefix() + namePrefix));
+        Set<UploadMarker> openMarkers =
+                uploads.stream().map(UploadMarker::forUpload).collect(Collectors.toSet());
+        for (UploadMarker marker : markers) {
+            if (!openMarkers.contains(marker)) {
+                List<MultipartUpload> markedUploads = listUploadsByKey(directory, marker.getUploadKey());
+                uploads.addAll(markedUploads);
+                if (markedUploads.stream().map(UploadMarker::forUpload).noneMatch(marker::equals)) {
+                    tryDeleteMarker(marker);
+                }
+            }
+        }
+        return List.copyOf(uploads);
+    }
+
+    private List<MultipartUpload> listUploadsByKey(ObjectName directory, String keyPrefix) throws IOException {
         return sendRequest("list the uploads in", directory, () -> client
                 .listMultipartUploadsPaginator(
-                        request -> request.bucket(directory.bucket()).prefix(directory.getChildPrefix() + namePrefix))
+                        request -> request.bucket(directory.bucket()).prefix(keyPrefix))
                 .uploads()
                 .stream()
                 .map(upload -> new MultipartUpload(new ObjectName(directory.bucket(), upload.key()), upload.uploadId()))

@@ -71,6 +71,7 @@ public final class S3StoreFactory implements ObjectStoreFactory {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                 .overrideConfiguration(client -> client.apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .addExecutionInterceptor(new ConflictRecorder())
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(SdkSystemSetting.AWS_MAX_ATTEMPTS
                                         .getIntegerValue()

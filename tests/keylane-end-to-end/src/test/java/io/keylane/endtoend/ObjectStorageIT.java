@@ -63,10 +63,15 @@ class ObjectStorageIT extends AccountClusterFixture {
         runCommand("savepoint verify", keyOption, FIRST).requireSuccess();
 
         runCommand("savepoint create", "--base", FIRST, SECOND).requireFailure("is encrypted");
+        // The first completions of the manifest and of its copy conflict, so each needs a new upload.
+        Set<String> namePrefixes = ConcurrentHashMap.newKeySet();
+        server.setConflictCondition(
+                key -> key.contains("manifest") && namePrefixes.add(key.substring(0, key.indexOf("manifest"))));
         assertThat(runCommand("savepoint create", keyOption, "--base", FIRST, SECOND)
                         .requireSuccess()
                         .output())
                 .contains("Copied 0 bytes");
+        assertThat(namePrefixes).hasSize(2);
         runCommand("cluster start-node", "storage-0").requireSuccess();
         runCommand("savepoint delete", FIRST).requireSuccess();
         runCommand("savepoint restore", "--replace", createKeyOption("other-key"), SECOND)

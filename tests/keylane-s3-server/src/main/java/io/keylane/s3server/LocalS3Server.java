@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gaul.s3proxy.S3Proxy;
@@ -16,7 +17,12 @@ import org.gaul.s3proxy.blobstore.ForwardingBlobStore;
 import org.gaul.s3proxy.blobstore.S3Exceptions;
 import org.gaul.s3proxy.blobstore.domain.MultipartUpload;
 import org.gaul.s3proxy.nio2blob.FilesystemNio2BlobStore;
+import org.gaul.shaded.org.eclipse.jetty.server.Request;
+import org.gaul.shaded.org.eclipse.jetty.server.internal.HttpConnection;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.services.s3.model.AbortMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CreateBucketRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -25,7 +31,7 @@ import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
-/** S3Proxy on a loopback port, with one bucket whose objects are files. It checks signatures. Thread-safe. */
+/** S3Proxy on a loopback port, with one bucket whose objects are files. It checks signatures. Like MinIO, it lists uploads only by their exact name. Thread-safe. */
 public final class LocalS3Server {
     public static final String BUCKET = "backups";
     public static final String SECRET_KEY = "local-secret-key";
@@ -42,6 +48,7 @@ public final class LocalS3Server {
     private final S3Proxy proxy;
     private final AtomicLong sentBytes = new AtomicLong();
     private volatile RequestHook hook = (key, isWrite) -> {};
+    private volatile Predicate<String> conflictCondition = key -> false;
 
     /** With {@code port} 0, the operating system selects one. Several servers may have the same {@code directory}. */
     public LocalS3Server(Path directory, int port) throws Exception {
@@ -116,6 +123,11 @@ public final class LocalS3Server {
         hook = newHook;
     }
 
+    /** The completion of an upload whose key meets {@code condition} gets status 409, and that upload ends. */
+    public void setConflictCondition(Predicate<String> condition) {
+        conflictCondition = condition;
+    }
+
     public static RuntimeException createError(int statusCode, String errorCode) {
         return S3Exceptions.withCode(statusCode, errorCode, "Injected fault", null);
     }
@@ -140,6 +152,34 @@ public final class LocalS3Server {
                 MultipartUpload upload, UploadPartRequest request, InputStream payload) {
             hook.handleRequest(request.key(), true);
             return super.uploadMultipartPart(upload, request, payload);
+        }
+
+        @Override
+        public CompleteMultipartUploadResponse completeMultipartUpload(
+                MultipartUpload upload, CompleteMultipartUploadRequest request) {
+            if (conflictCondition.test(request.key())) {
+                abortMultipartUpload(
+                        upload,
+                        AbortMultipartUploadRequest.builder()
+                                .bucket(BUCKET)
+                                .key(request.key())
+                                .uploadId(request.uploadId())
+                                .build());
+                throw createError(409, "ConditionalRequestConflict");
+            }
+            return super.completeMultipartUpload(upload, request);
+        }
+
+        @Override
+        public List<software.amazon.awssdk.services.s3.model.MultipartUpload> listMultipartUploads(String bucket) {
+            // S3Proxy does not pass the prefix to its store.
+            String prefix = Request.extractQueryParameters(HttpConnection.getCurrentConnection()
+                            .getHttpChannel()
+                            .getRequest())
+                    .getValue("prefix");
+            return super.listMultipartUploads(bucket).stream()
+                    .filter(upload -> prefix == null || upload.key().equals(prefix))
+                    .toList();
         }
 
         @Override

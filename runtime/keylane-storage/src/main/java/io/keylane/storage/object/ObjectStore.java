@@ -44,6 +44,8 @@ public interface ObjectStore {
     /**
      * Completes {@code upload} with {@code bytes} as its only part. Returns false if it was aborted, or another object has its name. After an
      * exception, the write may be applied until the upload is aborted. No repetition of a request creates the object a second time.
+     *
+     * @throws UploadConflictException if only a new upload can create the object
      */
     boolean tryCreateObject(MultipartUpload upload, byte[] bytes) throws IOException;
 

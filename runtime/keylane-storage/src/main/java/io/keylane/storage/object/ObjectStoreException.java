@@ -4,7 +4,7 @@ import io.keylane.node.StartupException;
 import java.io.IOException;
 
 /** A failed request to object storage. The message is for the operator, and has no credentials. */
-public final class ObjectStoreException extends IOException {
+public sealed class ObjectStoreException extends IOException permits UploadConflictException {
     private static final long serialVersionUID = 1;
 
     public ObjectStoreException(String message) {

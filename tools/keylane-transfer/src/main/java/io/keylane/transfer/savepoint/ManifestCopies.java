@@ -31,6 +31,10 @@ record ManifestCopies(ObjectStore store, ObjectName savepoint) {
 
     /** Replaces all copies by one of the current manifest. Returns false if that has been deleted. */
     boolean tryWriteCopy() throws IOException {
+        return UploadRetries.retryAfterConflict(this::tryUploadCopy);
+    }
+
+    private boolean tryUploadCopy() throws IOException {
         while (true) {
             List<ObjectName> earlierCopies = abortUploadsAndListCopies();
             MultipartUpload upload = store.startUpload(savepoint.resolveChild(PREFIX + UUID.randomUUID()));
@@ -47,9 +51,12 @@ record ManifestCopies(ObjectStore store, ObjectName savepoint) {
 
     /** Writes a missing {@code manifest.json} again. A deletion removes the copies before it aborts the manifest's uploads. */
     void restoreManifest() throws IOException {
-        if (readCopy() == null) {
-            return;
+        if (readCopy() != null) {
+            UploadRetries.retryAfterConflict(this::tryUploadManifest);
         }
+    }
+
+    private boolean tryUploadManifest() throws IOException {
         MultipartUpload upload = store.startUpload(getManifestName());
         // This excludes other writers also on a server that ignores the condition of a completion.
         for (MultipartUpload other : store.listUploads(savepoint, SavepointManifest.FILE_NAME)) {
@@ -60,7 +67,9 @@ record ManifestCopies(ObjectStore store, ObjectName savepoint) {
         byte[] copy = readCopy();
         if (copy == null || readBytes(getManifestName()) != null || !store.tryCreateObject(upload, copy)) {
             store.abortUpload(upload);
+            return false;
         }
+        return true;
     }
 
     List<ObjectName> abortUploadsAndListCopies() throws IOException {

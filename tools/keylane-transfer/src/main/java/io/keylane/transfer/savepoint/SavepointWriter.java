@@ -76,12 +76,14 @@ public final class SavepointWriter {
     public SavepointManifest writeSavepoint(@Nullable JobGraph portableGraph) throws IOException {
         knownErasureIds = listErasureIds();
         try (SavepointUpdate.Creation creation = storage.beginCreation(base)) {
-            return PinnedScan.runScan(client, scanner -> {
-                SavepointManifest manifest = copyCheckpoint(scanner.getCheckpoint(), creation, portableGraph);
-                // An erasure waits for the pin, and then needs the manifest.
-                creation.update().commitManifest(manifest);
-                return manifest;
-            });
+            return PinnedScan.runScan(
+                    client,
+                    scanner -> UploadRetries.retryAfterConflict(() -> {
+                        SavepointManifest manifest = copyCheckpoint(scanner.getCheckpoint(), creation, portableGraph);
+                        // An erasure waits for the pin, and then needs the manifest.
+                        creation.update().commitManifest(manifest);
+                        return manifest;
+                    }));
         } catch (SavepointUpdate.ConflictException conflict) {
             throw new StartupException(String.valueOf(conflict.getMessage()), conflict);
         }

@@ -152,6 +152,33 @@ class BucketUpdateTest {
     }
 
     @Test
+    void abortsDelayedManifestCopyWhenSavepointIsDeleted() throws IOException {
+        createSavepoint(first);
+        MultipartUpload upload =
+                first.getStore().startUpload(first.getPrefix().resolveChild("redundant-manifest-late"));
+        byte[] manifest = first.readManifestBytes();
+
+        first.deleteSavepoint();
+
+        assertThat(first.getStore().tryCreateObject(upload, manifest)).isFalse();
+        assertThat(server.listFiles("")).isEmpty();
+    }
+
+    @Test
+    void collectsUnfinishedUploadOfAbandonedRun() throws IOException {
+        ObjectStore store = first.getStore();
+        MultipartUpload upload =
+                store.startUpload(first.getPool().getDirectory().resolveChild("abandoned/run"));
+        List<String> tags = List.of(store.uploadPart(upload, 1, List.of(new byte[1])));
+        assertThat(first.getPool().hasGarbage()).isTrue();
+
+        first.getPool().collectGarbage();
+
+        assertThatThrownBy(() -> store.completeUpload(upload, tags)).hasMessageContaining("status=404");
+        assertThat(server.listFiles("")).isEmpty();
+    }
+
+    @Test
     void completesUploadThatServerHasForgottenOnlyIfObjectExists() throws IOException {
         ObjectStore store = first.getStore();
         MultipartUpload upload = store.startUpload(first.getPrefix().resolveChild("object"));
