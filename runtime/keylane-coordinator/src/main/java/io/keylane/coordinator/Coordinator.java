@@ -8,6 +8,8 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.LookupMessage.Subscription;
 import io.keylane.protocol.message.LookupMessage.TermReport;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.SealMessage.FenceRequest;
+import io.keylane.protocol.message.SealMessage.TermResponse;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -17,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +97,17 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         if (message instanceof StorageReport report) {
             log.recordStorageHistory(senderName, report.findHistoryId());
         } else if (message instanceof Subscription subscription) {
-            reportTerm(senderName, subscription);
+            reportTerm(
+                    senderName,
+                    term -> new TermReport(state.getIdentity().historyId(), term, subscription.sentNanos()));
+        } else if (message instanceof FenceRequest request) {
+            reportTerm(
+                    senderName,
+                    term -> new TermResponse(
+                            request.jobId(),
+                            request.requestId(),
+                            state.getIdentity().historyId(),
+                            term));
         }
         if (leader != null) {
             leader.handleMessage(senderName, message);
@@ -102,19 +115,16 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         }
     }
 
-    /** A reader trusts a leader's notices only while a majority confirms its term. */
-    private void reportTerm(String readerName, Subscription subscription) {
+    /** A reader trusts a leader's notices, and a storage node its fences, only if a majority confirms its term. */
+    private void reportTerm(String nodeName, LongFunction<Message> reportFactory) {
         long term = log.getCurrentTerm();
         if (term > 0) {
             sentMessageCount.incrementAndGet();
             environment
                     .getTransport()
                     .sendMessage(
-                            readerName,
-                            new TermReport(
-                                    state.getIdentity().historyId(),
-                                    term + state.getIdentity().termOffset(),
-                                    subscription.sentNanos()));
+                            nodeName,
+                            reportFactory.apply(term + state.getIdentity().termOffset()));
         }
     }
 

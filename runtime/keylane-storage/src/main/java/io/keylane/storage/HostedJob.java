@@ -1,5 +1,6 @@
 package io.keylane.storage;
 
+import io.keylane.protocol.NodeEndpoint;
 import io.keylane.storage.read.ReadService;
 import io.keylane.storage.read.ShardAvailability;
 import io.keylane.storage.repair.JobRepair;
@@ -10,6 +11,9 @@ import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.SegmentStager;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.seal.FenceConfirmation;
+import io.keylane.storage.seal.SealServer;
+import java.util.List;
 
 /** Connects the parts that serve one job. Thread ownership: the main loop. */
 final class HostedJob {
@@ -22,9 +26,11 @@ final class HostedJob {
 
     final JobRepair repair;
     final JobPurges purges;
+    final SealServer seals;
+    final FenceConfirmation confirmation;
     private final LogTrimmer trimmer;
 
-    HostedJob(StorageContext context, JobReplica replica, NodeThrottles throttles) {
+    HostedJob(StorageContext context, JobReplica replica, NodeThrottles throttles, List<NodeEndpoint> coordinators) {
         this.replica = replica;
         this.availability = new ShardAvailability(replica);
         this.control = new JobControl(context, replica);
@@ -34,6 +40,8 @@ final class HostedJob {
         this.repair = new JobRepair(context, replica, control, stager, trimmer, throttles);
 
         this.purges = new JobPurges(context, replica, control, trimmer);
+        this.seals = new SealServer(context, replica, repair);
+        this.confirmation = new FenceConfirmation(context, replica, coordinators);
         replica.getApplier().start();
     }
 
@@ -50,5 +58,9 @@ final class HostedJob {
         repair.repairShards();
         repair.closeExpiredSnapshots();
         trimmer.trimLog();
+        seals.answerPendingTails();
+        if (control.hasPlacement()) {
+            confirmation.sendRequestsIfDue();
+        }
     }
 }

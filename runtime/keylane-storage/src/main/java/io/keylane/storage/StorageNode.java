@@ -19,6 +19,7 @@ import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.ScrubMessage;
+import io.keylane.protocol.message.SealMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.message.TrafficClass;
@@ -203,6 +204,8 @@ public final class StorageNode implements MessageHandler {
                     .ifPresent(response -> environment.getTransport().sendMessage(senderName, response));
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);
+        } else if (service != null && message instanceof SealMessage seal) {
+            service.handleSealMessage(senderName, seal);
         } else if (service != null && message instanceof ReplicaReport report) {
             service.handleReplicaReport(senderName, report);
         } else if (service != null && message instanceof EditMessage edit) {
@@ -290,7 +293,7 @@ public final class StorageNode implements MessageHandler {
                     storeFailure = "";
                     corruptionCount = 0;
                     diskUsage = recovered.usage();
-                    service = new StorageService(newContext, jobs, () -> diskUsage);
+                    service = new StorageService(newContext, coordinators, jobs, () -> diskUsage);
                     sendReport();
                 });
     }

@@ -1,6 +1,7 @@
 package io.keylane.storage;
 
 import io.keylane.protocol.DiskUsage;
+import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
@@ -16,6 +17,7 @@ import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.RunMessage.Purpose;
 import io.keylane.protocol.message.ScrubMessage;
+import io.keylane.protocol.message.SealMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
@@ -39,6 +41,7 @@ import java.util.function.Supplier;
 /** Routes messages to the jobs of an open store. Thread ownership: the main loop. */
 final class StorageService {
     private final StorageContext context;
+    private final List<NodeEndpoint> coordinators;
 
     private final NodeThrottles throttles;
     private final LookupService lookups;
@@ -54,8 +57,13 @@ final class StorageService {
     private boolean hasDirective;
     private long directiveSequenceNumber;
 
-    StorageService(StorageContext context, List<JobReplica> recoveredJobs, Supplier<DiskUsage> usageSupplier) {
+    StorageService(
+            StorageContext context,
+            List<NodeEndpoint> coordinators,
+            List<JobReplica> recoveredJobs,
+            Supplier<DiskUsage> usageSupplier) {
         this.context = context;
+        this.coordinators = coordinators;
 
         this.throttles = new NodeThrottles(context);
         this.lookups = new LookupService(context);
@@ -64,7 +72,7 @@ final class StorageService {
         this.scrubber = new Scrubber(context, usageSupplier, () -> jobs.values().stream()
                 .map(job -> new Scrubber.Job(job.replica, job.control))
                 .toList());
-        recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, throttles)));
+        recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, throttles, coordinators)));
         runMaintenance();
     }
 
@@ -103,7 +111,20 @@ final class StorageService {
 
     void handleRepairMessage(String senderName, RepairMessage message) {
         if (!deletedJobs.containsKey(message.jobId())) {
-            getOrCreateJob(message.jobId()).repair.handleMessage(senderName, message);
+            HostedJob job = getOrCreateJob(message.jobId());
+            job.repair.handleMessage(senderName, message);
+            job.seals.answerPendingTails();
+        }
+    }
+
+    void handleSealMessage(String senderName, SealMessage message) {
+        HostedJob job = jobs.get(message.jobId());
+        if (job == null) {
+            return;
+        } else if (message instanceof SealMessage.TermResponse || message instanceof SealMessage.FenceResponse) {
+            job.confirmation.handleResponse(senderName, message);
+        } else {
+            job.seals.handleRequest(senderName, message);
         }
     }
 
@@ -223,7 +244,8 @@ final class StorageService {
     }
 
     private HostedJob getOrCreateJob(int jobId) {
-        return jobs.computeIfAbsent(jobId, id -> new HostedJob(context, new JobReplica(context, id), throttles));
+        return jobs.computeIfAbsent(
+                jobId, id -> new HostedJob(context, new JobReplica(context, id), throttles, coordinators));
     }
 
     private void runMaintenance() {

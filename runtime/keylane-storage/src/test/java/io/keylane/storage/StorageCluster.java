@@ -11,6 +11,8 @@ import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.SealMessage;
+import io.keylane.protocol.message.SealMessage.FenceRequest;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.latency.LatencyEnvironment;
@@ -21,6 +23,7 @@ import io.keylane.storage.testing.SimulatedDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,11 +32,13 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Four simulated storage nodes and a scripted coordinator. Nodes a, b and c start as the replicas of all shards. */
 final class StorageCluster {
     static final List<String> NODES = List.of("a", "b", "c", "d");
     static final List<String> REPLICAS = NODES.subList(0, 3);
+    static final List<String> FOLLOWERS = List.of("follower-1", "follower-2");
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     /** Small enough that a few epochs rotate and trim the log, spill staged segments and page each transfer. */
@@ -50,6 +55,7 @@ final class StorageCluster {
         CheckpointId completed = CheckpointId.INITIAL;
         long publishedEpoch;
         int[] shardLeads = {};
+        int[] shardFences = {};
         List<CheckpointId> pins = List.of();
         Placement placement;
     }
@@ -62,6 +68,11 @@ final class StorageCluster {
 
     /** The nodes to which the coordinator sends nothing. */
     final Set<String> uninformedNodes = new TreeSet<>();
+
+    /** The coordinator leads term 1. A higher term here makes it a former leader. */
+    final Map<String, Long> termsByFollower = new TreeMap<>();
+
+    final List<SealMessage> sealResponses = new ArrayList<>();
 
     private final StorageSettings settings;
     private final BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFactory;
@@ -80,7 +91,8 @@ final class StorageCluster {
         this.simulation = new SimulatedCluster(seed);
         this.settings = settings;
         coordinator = simulation.startNode("coordinator");
-        coordinator.getTransport().setHandler(this::handleReport);
+        coordinator.getTransport().setHandler(this::handleMessage);
+        FOLLOWERS.forEach(this::startFollower);
         NODES.forEach(name -> startNode(name, new SimulatedDisk()));
     }
 
@@ -113,7 +125,10 @@ final class StorageCluster {
         environments.put(name, new LatencyEnvironment(process, settings, LatencyProfile.NONE));
         StorageNode node = new StorageNode(
                 environments.get(name),
-                List.of(coordinator.getEndpoint()),
+                Stream.concat(
+                                Stream.of(coordinator.getEndpoint()),
+                                FOLLOWERS.stream().map(SimulatedNode::createEndpoint))
+                        .toList(),
                 "zone",
                 settings,
                 disk,
@@ -187,8 +202,40 @@ final class StorageCluster {
         return report.placementVersion() == jobs.get(report.jobId()).placement.version();
     }
 
-    private void handleReport(String name, Message message) {
-        StorageReport report = (StorageReport) message;
+    void sendSealRequest(String name, SealMessage request) {
+        coordinator.getTransport().sendMessage(name, request);
+    }
+
+    private void startFollower(String name) {
+        SimulatedNode follower = simulation.startNode(name);
+        termsByFollower.put(name, 1L);
+        follower.getTransport().setHandler((nodeName, message) -> {
+            if (message instanceof FenceRequest request) {
+                follower.getTransport()
+                        .sendMessage(
+                                nodeName,
+                                new SealMessage.TermResponse(
+                                        request.jobId(), request.requestId(), 0, termsByFollower.get(name)));
+            }
+        });
+    }
+
+    private void handleMessage(String name, Message message) {
+        if (message instanceof StorageReport report) {
+            handleReport(name, report);
+        } else if (!(message instanceof FenceRequest request)) {
+            sealResponses.add((SealMessage) message);
+        } else if (!uninformedNodes.contains(name)) {
+            JobState job = jobs.get(request.jobId());
+            sendSealRequest(name, new SealMessage.TermResponse(request.jobId(), request.requestId(), 0, 1));
+            sendSealRequest(
+                    name,
+                    new SealMessage.FenceResponse(
+                            request.jobId(), request.requestId(), 0, 1, job.attempt, job.shardFences));
+        }
+    }
+
+    private void handleReport(String name, StorageReport report) {
         reports.put(name, report);
         sendDirective(name);
         for (StorageJobReport job : report.jobs()) {
@@ -213,7 +260,7 @@ final class StorageCluster {
                                 job.pins,
                                 Long.MIN_VALUE,
                                 job.shardLeads,
-                                new int[0]);
+                                job.shardFences);
                     })
                     .toList();
             coordinator.getTransport().sendMessage(name, new StorageDirective(1, ++sequenceNumber, directives, 0));

@@ -7,6 +7,7 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.PrefixDeletes;
@@ -48,6 +49,9 @@ final class StorageProbe {
 
     final Map<Long, ReadResult> readResults = new HashMap<>();
     final Map<Long, StorageMessage> responses = new HashMap<>();
+    /** By node, the last one that it has sent. */
+    final Map<String, Long> verificationTokens = new HashMap<>();
+
     int attempt = 1;
     int readResponseCount;
 
@@ -113,6 +117,30 @@ final class StorageProbe {
                                 0,
                                 List.of(SegmentBlock.encodeSegments(segments))));
         return nextId;
+    }
+
+    /** Stages an epoch as the writer of a lane does. */
+    void sendLaneEpoch(
+            String nodeName,
+            CheckpointId checkpoint,
+            CheckpointId parent,
+            EpochKind kind,
+            CheckpointId laneCommit,
+            Segment segment) {
+        var request = new StageRequest(
+                new Client(jobId, checkpoint.attempt(), 0),
+                ++nextId,
+                checkpoint,
+                parent,
+                0,
+                List.of(
+                        segment.isPart()
+                                ? SegmentBlock.wrapSegment(segment)
+                                : SegmentBlock.encodeSegments(List.of(segment))));
+        process.getTransport()
+                .sendMessage(
+                        nodeName,
+                        request.withLaneState(kind, laneCommit, verificationTokens.getOrDefault(nodeName, 0L)));
     }
 
     /** Sends one part of a segment of shard 0, which sets the key {@code "key-" + partIndex}. */
@@ -266,6 +294,7 @@ final class StorageProbe {
         if (message instanceof PinnedDigestResponse response) {
             digestPage = response;
         } else if (message instanceof StageResponse response) {
+            verificationTokens.put(nodeName, response.verificationToken());
             responses.put(response.requestId(), response);
             for (int shard : response.durableShards()) {
                 getAcknowledgedShards(nodeName, response.checkpoint()).set(shard);

@@ -100,7 +100,12 @@ final class WriterChecksumTest {
         }
         long watermark = batch.watermark() + (field.equals("watermark") ? 1 : 0);
         return new SegmentBatch(
-                batch.checkpoint(), batch.parent(), watermark, batch.segments(), batch.positionChecksum());
+                batch.checkpoint(),
+                batch.parent(),
+                watermark,
+                batch.segments(),
+                batch.positionChecksum(),
+                batch.kind());
     }
 
     private static void flipBit(byte[] bytes, String text) {

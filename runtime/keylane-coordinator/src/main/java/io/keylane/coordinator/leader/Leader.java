@@ -126,6 +126,8 @@ public final class Leader implements MessageHandler {
                     .filter(job -> job.jobId() == ack.position().jobId())
                     .forEach(
                             job -> controllers.getController(job.name()).backups.handleAck(senderName, ack.position()));
+        } else if (message instanceof SealMessage.FenceRequest request) {
+            storage.handleFenceRequest(senderName, request);
         } else if (message instanceof FollowerReport report) {
             storage.recovery.recordQuorum.recordCoordinator(senderName, report.incarnation());
         } else if (message instanceof DirectiveRejection rejection) {

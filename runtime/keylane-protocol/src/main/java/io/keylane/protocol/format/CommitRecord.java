@@ -25,6 +25,9 @@ import java.util.SortedSet;
 public record CommitRecord(EpochAcknowledgment acknowledgment, long[] pendingJobWideEpochs, long lastOutputEpoch) {
     public static final int OUTBOX_FORMAT_VERSION = 4;
 
+    /** The version and the length. */
+    private static final int MAX_HEADER_BYTES = 6;
+
     private static final TaggedCodec<CommitRecord> CODEC = TaggedCodec.createForStorage(CommitRecord.class);
 
     /** Returns the last epoch through this one that the lane may have committed by itself, if Raft has committed {@code recordedEpoch}. */
@@ -48,6 +51,15 @@ public record CommitRecord(EpochAcknowledgment acknowledgment, long[] pendingJob
     /** Returns the bytes of the record that starts {@code outbox}, or an empty array if it has none. */
     public static byte[] extractBytes(byte[] outbox) {
         return startsOutbox(outbox) ? new ByteReader(outbox, 1, outbox.length - 1).readSizedBytes() : new byte[0];
+    }
+
+    /** Returns whether {@link #extractBytes} needs more of an outbox than its {@code prefix}. */
+    public static boolean needsMoreBytes(byte[] prefix) {
+        if (prefix.length < MAX_HEADER_BYTES) {
+            return true;
+        }
+        ByteReader reader = new ByteReader(prefix, 1, prefix.length - 1);
+        return startsOutbox(prefix) && reader.readVarInt() > reader.getRemainingBytes();
     }
 
     /** Decodes a non-empty result of {@link #extractBytes}. */

@@ -1,6 +1,7 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunPage;
@@ -39,18 +40,20 @@ public sealed interface RepairMessage extends Message {
             CheckpointId parent,
             long watermark,
             List<Segment> segments,
-            int positionChecksum) {
+            int positionChecksum,
+            EpochKind kind) {
         public SegmentBatch(CheckpointId checkpoint, CheckpointId parent, long watermark, List<Segment> segments) {
             this(
                     checkpoint,
                     parent,
                     watermark,
                     segments,
-                    PayloadChecksums.computeForPosition(checkpoint, parent, watermark));
+                    PayloadChecksums.computeForPosition(checkpoint, parent, watermark),
+                    EpochKind.JOB_WIDE);
         }
 
         public SegmentBatch withSegments(List<Segment> newSegments) {
-            return new SegmentBatch(checkpoint, parent, watermark, newSegments, positionChecksum);
+            return new SegmentBatch(checkpoint, parent, watermark, newSegments, positionChecksum, kind);
         }
 
         public boolean isPositionIntact() {

@@ -59,6 +59,8 @@ public enum Role {
                     SealMessage.SealRequest.class,
                     SealMessage.TailRequest.class,
                     SealMessage.CommitRecordRequest.class,
+                    SealMessage.TermResponse.class,
+                    SealMessage.FenceResponse.class,
                     HealthMessage.ProbeTargets.class,
                     HealthMessage.SpeedTest.class,
                     HealthMessage.FollowerReport.class),

@@ -11,7 +11,7 @@ import java.util.List;
 public sealed interface SealMessage extends Message {
     int jobId();
 
-    /** Chosen by the leader, and repeated in the response. */
+    /** Chosen by the sender of the request, and repeated in the response. */
     long requestId();
 
     @Override
@@ -44,5 +44,15 @@ public sealed interface SealMessage extends Message {
 
     /** {@code commitRecord} is as from {@link CommitRecord#extractBytes}. */
     record CommitRecordResponse(int jobId, long requestId, int shard, CheckpointId checkpoint, byte[] commitRecord)
+            implements SealMessage {}
+
+    /** A node asks all coordinators after it has opened its disk. Each answers with its term, and the leader also with the fences. */
+    record FenceRequest(int jobId, long requestId) implements SealMessage {}
+
+    /** The sender has voted for no leader after that of {@code term}. */
+    record TermResponse(int jobId, long requestId, long historyId, long term) implements SealMessage {}
+
+    /** {@code attempt} and {@code shardFences} are those of a {@link ControlMessage.StorageJobDirective}. */
+    record FenceResponse(int jobId, long requestId, long historyId, long term, int attempt, int[] shardFences)
             implements SealMessage {}
 }

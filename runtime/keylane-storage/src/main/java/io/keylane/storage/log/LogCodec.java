@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.OutboxRange;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
@@ -25,7 +26,8 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * Version 2 has the writer's checksum after each segment, each outbox and the position of a batch, and a part index for each
- * segment and outbox. The content of version 1 gets its checksums when it is read.
+ * segment and outbox. The content of version 1 gets its checksums when it is read. Version 3 ends a batch with the kind of its epoch, and
+ * is written only if that is not {@link EpochKind#JOB_WIDE}.
  *
  * <p>The header's checksum also covers the file name and the record's offset. So recovery can search for the next record
  * after a damaged one, and misplaced or stale disk blocks are never taken for records.
@@ -35,6 +37,9 @@ final class LogCodec {
 
     private static final int FIRST_FORMAT_VERSION = 1;
     private static final int FORMAT_VERSION = 2;
+    private static final int LANE_FORMAT_VERSION = 3;
+    private static final int LANE_KIND = 1;
+    private static final int CUT_KIND = 2;
     private static final int SEGMENTS_TYPE = 1;
     private static final int JOB_STATE_TYPE = 2;
     private static final int OUTBOXES_TYPE = 3;
@@ -45,7 +50,9 @@ final class LogCodec {
     static int writeRecord(ByteWriter writer, LogRecord record, String fileName, long fileOffset, int alignment) {
         int start = writer.getSize();
         writer.writeBytes(new byte[HEADER_BYTES]);
-        writer.writeByte(FORMAT_VERSION);
+        boolean isLaneEpoch = record instanceof LogRecord.Segments segments
+                && segments.batch().kind() != EpochKind.JOB_WIDE;
+        writer.writeByte(isLaneEpoch ? LANE_FORMAT_VERSION : FORMAT_VERSION);
         writeFields(writer, record);
         writer.writeBytes(new byte[Math.floorMod(-(fileOffset + writer.getSize() - start), alignment)]);
         int payloadLength = writer.getSize() - start - HEADER_BYTES;
@@ -84,9 +91,9 @@ final class LogCodec {
     static LogRecord readRecord(byte[] bytes, int start, int length) {
         ByteReader reader = new ByteReader(bytes, start + HEADER_BYTES, length - HEADER_BYTES);
         int version = reader.readByte();
-        if (version != FIRST_FORMAT_VERSION && version != FORMAT_VERSION) {
-            throw new MalformedBytesException("Cannot read a log record with formatVersion=%d: expected %d or %d"
-                    .formatted(version, FIRST_FORMAT_VERSION, FORMAT_VERSION));
+        if (version < FIRST_FORMAT_VERSION || version > LANE_FORMAT_VERSION) {
+            throw new MalformedBytesException("Cannot read a log record with formatVersion=%d: expected %d to %d"
+                    .formatted(version, FIRST_FORMAT_VERSION, LANE_FORMAT_VERSION));
         }
         int type = reader.readByte();
         return switch (type) {
@@ -110,6 +117,9 @@ final class LogCodec {
             writer.writeSignedVarLong(batch.watermark());
             writeList(writer, batch.segments(), segment -> writeSegment(writer, segment));
             writer.writeInt(batch.positionChecksum());
+            if (batch.kind() != EpochKind.JOB_WIDE) {
+                writer.writeByte(batch.kind() == EpochKind.CUT ? CUT_KIND : LANE_KIND);
+            }
         } else if (record instanceof LogRecord.JobState state) {
             writer.writeByte(JOB_STATE_TYPE);
             writer.writeVarLong(state.highestAttempt());
@@ -141,7 +151,20 @@ final class LogCodec {
         List<Segment> segments = readList(reader, () -> readSegment(reader, version));
         return version == FIRST_FORMAT_VERSION
                 ? new SegmentBatch(checkpoint, parent, watermark, segments)
-                : new SegmentBatch(checkpoint, parent, watermark, segments, reader.readInt());
+                : new SegmentBatch(
+                        checkpoint, parent, watermark, segments, reader.readInt(), readKind(reader, version));
+    }
+
+    private static EpochKind readKind(ByteReader reader, int version) {
+        if (version < LANE_FORMAT_VERSION) {
+            return EpochKind.JOB_WIDE;
+        }
+        int kind = reader.readByte();
+        return switch (kind) {
+            case LANE_KIND -> EpochKind.LANE;
+            case CUT_KIND -> EpochKind.CUT;
+            default -> throw new MalformedBytesException("Cannot read a log record with unknown epochKind=" + kind);
+        };
     }
 
     private static Segment readSegment(ByteReader reader, int version) {

@@ -1,6 +1,7 @@
 package io.keylane.storage.log;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -10,6 +11,7 @@ public final class LogEntry {
     private final long sequenceNumber;
     private final String fileName;
     private final CheckpointId checkpoint;
+    private final EpochKind kind;
     private final int[] shards;
     private final int partIndex;
     private final boolean hasMoreParts;
@@ -26,11 +28,14 @@ public final class LogEntry {
         this.fileName = fileName;
         List<Segment> segments = List.of();
         CheckpointId batchCheckpoint = CheckpointId.INITIAL;
+        EpochKind batchKind = EpochKind.JOB_WIDE;
         if (record instanceof LogRecord.Segments segmentsRecord) {
             segments = segmentsRecord.batch().segments();
             batchCheckpoint = segmentsRecord.batch().checkpoint();
+            batchKind = segmentsRecord.batch().kind();
         }
         checkpoint = batchCheckpoint;
+        kind = batchKind;
         shards = shareShards.apply(segments.stream().mapToInt(Segment::shard).toArray());
         partIndex = segments.isEmpty() ? 0 : segments.get(0).partIndex();
         hasMoreParts = !segments.isEmpty() && segments.get(0).hasMoreParts();
@@ -53,6 +58,10 @@ public final class LogEntry {
     /** Returns the checkpoint of the record's segments, or {@link CheckpointId#INITIAL} for other records. */
     public CheckpointId getCheckpoint() {
         return checkpoint;
+    }
+
+    public EpochKind getKind() {
+        return kind;
     }
 
     /** Returns the shard of each segment. The caller must not modify the array. */

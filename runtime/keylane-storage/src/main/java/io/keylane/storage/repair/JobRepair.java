@@ -32,6 +32,7 @@ import io.keylane.storage.savepoint.RunFetcher;
 import io.keylane.storage.savepoint.RunUploads;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -176,12 +177,20 @@ public final class JobRepair {
         }
         peers.sendReportsIfDue();
         boolean isCurrent = !stager.hasOrphans()
+                && !logClient.hasShardsWithoutTail()
                 && control.areAllShardsCurrent(context.getSettings().repair().delayNanos());
         if (!isCurrent || !isIdle) {
             job.applyDeferredSegments();
             logClient.repairShards();
             snapshotClient.repairShards();
             isIdle = isCurrent && snapshotClient.isIdle() && repairs.stream().allMatch(ShardRepair::isIdle);
+        }
+    }
+
+    /** Makes {@code shards} copy the segments of their peers, although they lack no known commit. It replaces the last call's set. */
+    public void setShardsWithoutTail(BitSet shards) {
+        if (logClient.setShardsWithoutTail(shards)) {
+            repairShards();
         }
     }
 

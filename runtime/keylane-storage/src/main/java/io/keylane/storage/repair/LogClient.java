@@ -1,6 +1,5 @@
 package io.keylane.storage.repair;
 
-import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
@@ -53,6 +52,7 @@ final class LogClient {
     private final List<ShardRepair> repairs;
     private final OpenRequests<PageRequest> segmentRequests;
     private final OpenRequests<PageRequest> outboxRequests;
+    private BitSet shardsWithoutTail = new BitSet();
 
     /** {@code repairs} has the job's shards by index. */
     LogClient(
@@ -84,6 +84,17 @@ final class LogClient {
         sendRequests();
     }
 
+    /** Returns whether {@code shards} has a further shard. */
+    boolean setShardsWithoutTail(BitSet shards) {
+        boolean hasGrown = shards.stream().anyMatch(shard -> !shardsWithoutTail.get(shard));
+        shardsWithoutTail = shards;
+        return hasGrown;
+    }
+
+    boolean hasShardsWithoutTail() {
+        return !shardsWithoutTail.isEmpty();
+    }
+
     void expireRequests() {
         for (OpenRequests<PageRequest> requests : List.of(segmentRequests, outboxRequests)) {
             for (PageRequest request : requests.removeExpired().values()) {
@@ -106,11 +117,12 @@ final class LogClient {
 
     private void sendRequests() {
         BitSet stalledShards = stager.findStalledShards();
+        stalledShards.or(shardsWithoutTail);
         if (!job.canAcceptRepair() || !trimmer.hasSpaceForRepair()) {
             return;
         }
-        ShardCommits overdue =
-                control.findOverdueCommits(context.getSettings().repair().delayNanos());
+        Predicate<ShardReplica> lagCondition =
+                control.createLagCondition(context.getSettings().repair().delayNanos());
         boolean isWithinRate = throttle.allowsRequest(context.getNanos());
         Map<String, List<ShardRepair>> segmentRepairsByPeer = new TreeMap<>();
         Map<String, List<ShardRepair>> outboxRepairsByPeer = new TreeMap<>();
@@ -124,7 +136,7 @@ final class LogClient {
             if (repair.isInLogTransfer || repair.isBackingOff) {
                 continue;
             }
-            if (repair.hasRemainingSegments || shard.isBehind(overdue) || stalledShards.get(shard.getIndex())) {
+            if (repair.hasRemainingSegments || lagCondition.test(shard) || stalledShards.get(shard.getIndex())) {
                 if ((!isLive || !repair.needsSnapshot()) && (isWithinRate || !isThrottled(repair))) {
                     addRepair(segmentRepairsByPeer, repair);
                 }

@@ -229,7 +229,7 @@ final class PeerReplicas {
     /** Returns whether checkpoints have stopped, and cannot complete until this node has repaired {@code shard}. */
     boolean isNeededForQuorum(ShardReplica shard) {
         String learner = learnersByShard.get(shard.getIndex());
-        return control.isStalled()
+        return control.isStalled(shard)
                 && !job.getProgress().getCommonCommit().equals(restoredCheckpoint)
                 && !context.getEnvironment().getEndpoint().name().equals(learner)
                 && getReplicas(shard).entrySet().stream()

@@ -9,23 +9,21 @@ import io.keylane.protocol.message.ControlMessage.ShardSize;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.storage.runtime.StorageContext;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the coordinator's placements and directives for one job, and reports. Thread ownership: the main loop. */
 public final class JobControl {
     private static final int REPORTS_PER_SIZE_MEASUREMENT = 32;
 
-    private record CommitSample(long nanos, CheckpointId commit) {}
-
     private final StorageContext context;
     private final JobReplica job;
-    private final ArrayDeque<CommitSample> commitSamples = new ArrayDeque<>();
+    private final CommitSamples commonCommits = new CommitSamples();
+    private final CommitSamples leadingCommits = new CommitSamples();
 
     /** At {@code nanos}, all owned shards were serving, and had committed {@code lowestCommit}. */
     private record ServingCheck(long nanos, long generation, CheckpointId lowestCommit) {}
@@ -36,7 +34,6 @@ public final class JobControl {
     private long reportCount;
     private boolean hasDirective;
     private StorageJobDirective latestDirective;
-    private long latestDirectiveNanos;
 
     public JobControl(StorageContext context, JobReplica job) {
         this.context = context;
@@ -48,14 +45,15 @@ public final class JobControl {
     /** {@code isLatest} says that no directive with a higher term and sequence number has arrived. */
     public void handleDirective(StorageJobDirective directive, boolean isLatest) {
         if (isLatest) {
-            job.getPins().setCheckpoints(directive.pins());
+            job.getPins().setCheckpoints(directive.pins(), directive.completed());
             job.getApplier().raiseDirectiveEpoch(directive.completed().epoch());
         }
         if (directive.getCommits().isAfter(latestDirective.getCommits())) {
-            latestDirectiveNanos = context.getNanos();
+
             latestDirective = directive;
         }
         job.getProgress().raiseAttempt(directive.attempt());
+        job.getFences().raiseFences(directive.shardFences());
         job.getProgress().raisePublishedEpoch(directive.publishedEpoch());
         if (directive.shardLeads().length > 0) {
             addShardCommits(directive.getCommits(), isLatest);
@@ -112,7 +110,7 @@ public final class JobControl {
     /** Deletes all shards and the log. The job must get no further message. */
     public void deleteJob() {
         job.getShards().forEach(shard -> shard.peers = List.of());
-        job.getPins().setCheckpoints(List.of());
+        job.getPins().closeSnapshots();
         job.deleteShards(job.getShards());
         job.getApplier().raiseDirectiveEpoch(Long.MAX_VALUE);
         job.getLog().runWhenDurable(() -> {
@@ -125,35 +123,20 @@ public final class JobControl {
 
     /** Records when each commit became known. Called periodically. */
     public void sampleCommit() {
-        CheckpointId commit = job.getProgress().getCommonCommit();
-        if (commitSamples.isEmpty() || commit.isAfter(commitSamples.getFirst().commit)) {
-            commitSamples.addFirst(new CommitSample(context.getNanos(), commit));
-        }
-        CheckpointId oldestNeeded = findCommitOlderThan(Math.max(
-                context.getSettings().repair().lagNanos(),
-                context.getSettings().repair().delayNanos()));
-        while (oldestNeeded.isAfter(commitSamples.getLast().commit)) {
-            commitSamples.removeLast();
-        }
-    }
-
-    /** Returns commits that have been known for {@code ageNanos}. */
-    public ShardCommits findOverdueCommits(long ageNanos) {
-        CheckpointId common = findCommitOlderThan(ageNanos);
-        return common.equals(latestDirective.completed()) && context.getNanos() - latestDirectiveNanos >= ageNanos
-                ? latestDirective.getCommits()
-                : ShardCommits.createEven(common);
-    }
-
-    /** Returns the highest common commit that has been known for {@code ageNanos}. */
-    private CheckpointId findCommitOlderThan(long ageNanos) {
         long nowNanos = context.getNanos();
-        for (CommitSample sample : commitSamples) {
-            if (nowNanos - sample.nanos >= ageNanos) {
-                return sample.commit;
-            }
-        }
-        return CheckpointId.INITIAL;
+        long maxAgeNanos = Math.max(
+                context.getSettings().repair().lagNanos(),
+                context.getSettings().repair().delayNanos());
+        commonCommits.addSample(job.getProgress().getCommonCommit(), nowNanos, maxAgeNanos);
+        leadingCommits.addSample(job.getProgress().getLeadingCommit(), nowNanos, maxAgeNanos);
+        job.getMissingCommits().sampleCommits(nowNanos, maxAgeNanos);
+    }
+
+    /** Returns whether a shard lacks a commit that has been known for {@code ageNanos}, or one that it needs in order to catch up. */
+    public Predicate<ShardReplica> createLagCondition(long ageNanos) {
+        long knownNanos = context.getNanos() - ageNanos;
+        CheckpointId overdueCommit = commonCommits.findCommitKnownAt(knownNanos);
+        return shard -> shard.isBehind(overdueCommit) || job.getMissingCommits().lacksCommitKnownAt(shard, knownNanos);
     }
 
     /** A job's highest committed epoch, and how many epochs it has committed in the last two repair delays. */
@@ -167,33 +150,12 @@ public final class JobControl {
                 getCommitRate().recentEpochCount());
     }
 
+    /** With lanes, the epoch is that of the leading one. The others follow the same logical clock. */
     public CommitRate getCommitRate() {
-        long epoch = job.getProgress().getCommonCommit().epoch();
-        CheckpointId older =
-                findCommitOlderThan(2 * context.getSettings().repair().delayNanos());
-        if (older.equals(CheckpointId.INITIAL)) {
-            return new CommitRate(job.getJobId(), epoch, 0);
-        }
-        long[] epochs = LongStream.concat(
-                        LongStream.of(epoch),
-                        commitSamples.stream()
-                                .filter(sample -> !older.isAfter(sample.commit))
-                                .mapToLong(sample -> sample.commit.epoch()))
-                .distinct()
-                .toArray();
-        return new CommitRate(job.getJobId(), epoch, estimateEpochCount(epochs));
-    }
-
-    /**
-     * Counts each step between the descending {@code epochs} as their median, and a single step as one epoch. After a
-     * restart or a pause, one step spans the whole outage, and a comparison that far ahead would delay a repair as long.
-     */
-    static long estimateEpochCount(long[] epochs) {
-        long[] steps = IntStream.range(1, epochs.length)
-                .mapToLong(index -> epochs[index - 1] - epochs[index])
-                .sorted()
-                .toArray();
-        return steps.length <= 1 ? steps.length : steps.length * steps[(steps.length - 1) / 2];
+        long epoch = job.getProgress().getLeadingCommit().epoch();
+        long startNanos =
+                context.getNanos() - 2 * context.getSettings().repair().delayNanos();
+        return new CommitRate(job.getJobId(), epoch, leadingCommits.countEpochsSince(startNanos, epoch));
     }
 
     /** Returns the directive with the highest completed checkpoint. */
@@ -201,10 +163,15 @@ public final class JobControl {
         return latestDirective;
     }
 
-    /** Returns whether checkpoints have stopped completing, as they do when any shard has no quorum. */
-    public boolean isStalled() {
-        return findCommitOlderThan(context.getSettings().repair().lagNanos())
-                .equals(job.getProgress().getCommonCommit());
+    /** Returns whether the checkpoints of {@code shard} have stopped completing, as they do when it has no quorum. */
+    public boolean isStalled(ShardReplica shard) {
+        long startNanos = context.getNanos() - context.getSettings().repair().lagNanos();
+        boolean isLaneCommitting =
+                shard.laneCommit.isAfter(CheckpointId.INITIAL) && shard.laneCommitNanos - startNanos > 0;
+        return !isLaneCommitting
+                && commonCommits
+                        .findCommitKnownAt(startNanos)
+                        .equals(job.getProgress().getCommonCommit());
     }
 
     /**
@@ -212,12 +179,11 @@ public final class JobControl {
      * visit of all shards misses the CPU caches, so its result is reused for up to two repair delays.
      */
     public boolean areAllShardsCurrent(long ageNanos) {
-        ShardCommits overdue = findOverdueCommits(ageNanos);
-        if (overdue.leads().length > 0
-                && job.getShards().stream().anyMatch(shard -> shard.isOwned() && shard.isBehind(overdue))) {
+        long knownNanos = context.getNanos() - ageNanos;
+        if (job.getMissingCommits().hasShardWithoutCommitKnownAt(knownNanos)) {
             return false;
         }
-        CheckpointId overdueCommit = overdue.common();
+        CheckpointId overdueCommit = commonCommits.findCommitKnownAt(knownNanos);
         if (lastCheck == null
                 || lastCheck.generation != job.getGeneration()
                 || overdueCommit.isAfter(lastCheck.lowestCommit)
@@ -242,7 +208,8 @@ public final class JobControl {
 
     /** Returns the owned shards that do not acknowledge live segments. */
     public BitSet findLaggingShards() {
-        ShardCommits overdue = findOverdueCommits(context.getSettings().repair().lagNanos());
+        Predicate<ShardReplica> lagCondition =
+                createLagCondition(context.getSettings().repair().lagNanos());
         boolean hasFailed = !job.getLog().getFailure().isEmpty() || job.getLog().isStalled();
         BitSet laggingShards = new BitSet();
         if (!hasFailed && areAllShardsCurrent(context.getSettings().repair().lagNanos())) {
@@ -251,7 +218,7 @@ public final class JobControl {
         for (ShardReplica shard : job.getShards()) {
             laggingShards.set(
                     shard.getIndex(),
-                    shard.isOwned() && (hasFailed || !job.isServing(shard) || shard.isBehind(overdue)));
+                    shard.isOwned() && (hasFailed || !job.isServing(shard) || lagCondition.test(shard)));
         }
         return laggingShards;
     }

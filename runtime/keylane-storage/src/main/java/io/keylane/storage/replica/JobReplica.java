@@ -48,6 +48,9 @@ public final class JobReplica {
     private final KnownProgress progress = new KnownProgress();
     private final List<ShardReplica> shards = new ArrayList<>();
     private final BitSet suspectedShards = new BitSet();
+    private final MissingCommits missingCommits = new MissingCommits();
+    private final ShardFences fences = new ShardFences();
+    private final ShardVerification verification;
     private final DisputeMarkers disputes;
     private final SegmentLog log;
     private final PinnedSnapshots pins;
@@ -68,6 +71,7 @@ public final class JobReplica {
         this.context = context;
         this.jobId = jobId;
         this.log = new SegmentLog(context, jobId, this::createState);
+        this.verification = new ShardVerification(context.getEnvironment().createRandom());
         this.disputes = new DisputeMarkers(context, jobId);
         this.pins = new PinnedSnapshots(context, shards);
         this.applier = new SegmentApplier(context, log, pins, shards, this::markDamaged);
@@ -80,6 +84,26 @@ public final class JobReplica {
 
     public KnownProgress getProgress() {
         return progress;
+    }
+
+    public ShardFences getFences() {
+        return fences;
+    }
+
+    public ShardVerification getVerification() {
+        return verification;
+    }
+
+    MissingCommits getMissingCommits() {
+        return missingCommits;
+    }
+
+    /** The arguments are from a leader that was current after the disk was opened. */
+    public void confirmFences(int attempt, int[] shardFences) {
+        progress.raiseAttempt(attempt);
+        fences.raiseFences(shardFences);
+        fences.markConfirmed();
+        verification.recordAttemptAtStart(attempt);
     }
 
     public SegmentLog getLog() {
@@ -188,11 +212,28 @@ public final class JobReplica {
         }
     }
 
+    /** The shards of {@code segments} have committed {@code commit} by the quorum of their lane. */
+    void learnLaneCommit(List<Segment> segments, CheckpointId commit) {
+        long nowNanos = context.getNanos();
+        progress.raiseLaneCommit(commit);
+        prefetchShards(segments.size(), index -> segments.get(index).shard());
+        for (Segment segment : segments) {
+            ShardReplica shard = findShard(segment.shard());
+            if (shard != null && commit.isAfter(shard.laneCommit)) {
+                shard.laneCommit = commit;
+                shard.laneCommitNanos = nowNanos;
+                addShardCommit(shard, commit);
+            }
+        }
+        applier.applySegments();
+    }
+
     void addShardCommit(ShardReplica shard, CheckpointId commit) {
         progress.raiseAttempt(commit.attempt());
         shard.lineage.raiseCommit(commit);
         // The lineage keeps only the highest commit, which may be of a later attempt.
         commitStagedSegments(shard, commit);
+        missingCommits.checkShard(shard);
     }
 
     public void learnProgress(JobProgress learned) {
@@ -499,6 +540,8 @@ public final class JobReplica {
         shard.state = newState;
         shard.isLoggingSuspended = false;
         shard.generation = ++generation;
+        shard.lastAppliedKind = null;
+        verification.recordLoss(shard, progress.getHighestAttempt());
         spiller.discardFiles(shard);
     }
 

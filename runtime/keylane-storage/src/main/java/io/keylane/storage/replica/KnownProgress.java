@@ -16,6 +16,7 @@ public final class KnownProgress {
 
     private final SortedMap<Integer, CheckpointId> commitsByAttempt = new TreeMap<>();
     private CheckpointId highestCommit = CheckpointId.INITIAL;
+    private CheckpointId highestLaneCommit = CheckpointId.INITIAL;
     private int highestAttempt;
     private long publishedEpoch;
 
@@ -49,6 +50,17 @@ public final class KnownProgress {
     boolean hasCommitAfter(CheckpointId checkpoint, int firstAttempt, int endAttempt) {
         return commitsByAttempt.subMap(firstAttempt, endAttempt).values().stream()
                 .anyMatch(commit -> commit.isAfter(checkpoint));
+    }
+
+    void raiseLaneCommit(CheckpointId commit) {
+        if (commit.isAfter(highestLaneCommit)) {
+            highestLaneCommit = commit;
+        }
+    }
+
+    /** Returns the common commit, or a later one that a lane has announced. It commits no shard. */
+    CheckpointId getLeadingCommit() {
+        return highestLaneCommit.isAfter(highestCommit) ? highestLaneCommit : highestCommit;
     }
 
     void raiseAttempt(int attempt) {

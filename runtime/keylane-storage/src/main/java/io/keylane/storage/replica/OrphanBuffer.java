@@ -18,13 +18,20 @@ import java.util.function.Predicate;
  * no periodic call visits them: that would take the CPU time that the catch-up needs in order to overtake the job.
  */
 final class OrphanBuffer {
-    record PendingRequest(String senderName, Client client, long requestId, long arrivalNanos, SegmentBatch batch) {
+    record PendingRequest(
+            String senderName,
+            Client client,
+            long requestId,
+            long arrivalNanos,
+            SegmentBatch batch,
+            long verificationToken) {
         long getWeightBytes() {
             return new LogRecord.Segments(batch).getWeightBytes();
         }
 
         PendingRequest withSegments(List<Segment> segments) {
-            return new PendingRequest(senderName, client, requestId, arrivalNanos, batch.withSegments(segments));
+            return new PendingRequest(
+                    senderName, client, requestId, arrivalNanos, batch.withSegments(segments), verificationToken);
         }
     }
 

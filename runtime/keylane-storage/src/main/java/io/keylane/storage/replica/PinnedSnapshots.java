@@ -1,22 +1,38 @@
 package io.keylane.storage.replica;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.ShardSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The store snapshots of one job's pinned checkpoints. Thread ownership: the main loop. */
+/**
+ * The store snapshots of one job's pinned checkpoints. Lanes pass a cut before the leader can pin it, so each cut has <b>provisional</b>
+ * snapshots until a directive covers it.
+ *
+ * <p>Thread ownership: the main loop.
+ */
 public final class PinnedSnapshots {
-    record Opened(int shard, CheckpointId checkpoint, ShardSnapshot snapshot) {}
+    /** Bounds the runs that stay on disk while directives pause. The leader names a cut only after it has abandoned or recorded the last. */
+    private static final int MAX_PROVISIONAL_CUT_COUNT = 4;
+
+    record Opened(int shard, CheckpointId checkpoint, ShardSnapshot snapshot, boolean isCut) {}
 
     private final StorageContext context;
     private final List<ShardReplica> shards;
     private final Map<CheckpointId, Map<Integer, ShardSnapshot>> snapshotsByPin = new TreeMap<>();
+    private final NavigableSet<CheckpointId> provisionalCuts = new TreeSet<>();
     private List<CheckpointId> checkpoints = List.of();
+
+    /** The pins of all checkpoints through this one are known. */
+    private CheckpointId directedCommit = CheckpointId.INITIAL;
 
     PinnedSnapshots(StorageContext context, List<ShardReplica> shards) {
         this.context = context;
@@ -48,34 +64,44 @@ public final class PinnedSnapshots {
         context.computeResult(context.getApplyLoop(), () -> openSnapshots(liveShards, pinned), this::addSnapshots);
     }
 
-    List<CheckpointId> getCheckpoints() {
-        return checkpoints;
+    /** Returns whether an applied segment needs a snapshot. Any thread may use the result. */
+    Predicate<StagedSegment> createSnapshotCondition() {
+        List<CheckpointId> pinned = checkpoints;
+        CheckpointId directed = directedCommit;
+        return segment -> pinned.contains(segment.position().checkpoint())
+                || (segment.getKind() == EpochKind.CUT
+                        && segment.position().checkpoint().isAfter(directed));
     }
 
-    void setCheckpoints(List<CheckpointId> newCheckpoints) {
-        if (newCheckpoints.equals(checkpoints)) {
-            return;
-        }
-        for (CheckpointId checkpoint : checkpoints) {
-            Map<Integer, ShardSnapshot> snapshots =
-                    newCheckpoints.contains(checkpoint) ? null : snapshotsByPin.remove(checkpoint);
-            if (snapshots != null) {
-                snapshots.values().forEach(context::closeSnapshot);
-            }
-        }
+    /** {@code newCheckpoints} has each pin through {@code completed}. */
+    void setCheckpoints(List<CheckpointId> newCheckpoints, CheckpointId completed) {
+        boolean hasChanged = !newCheckpoints.equals(checkpoints);
         checkpoints = newCheckpoints;
-        pinCurrentPositions(shards);
+        directedCommit = completed.isAfter(directedCommit) ? completed : directedCommit;
+        provisionalCuts.headSet(directedCommit, true).clear();
+        closeUnneededSnapshots();
+        if (hasChanged) {
+            pinCurrentPositions(shards);
+        }
+    }
+
+    /** Closes all snapshots, and each one that opens later. */
+    void closeSnapshots() {
+        setCheckpoints(List.of(), new CheckpointId(Integer.MAX_VALUE, 0));
     }
 
     /** Runs on the apply loop. */
-    Opened openSnapshot(ShardReplica shard) {
+    Opened openSnapshot(ShardReplica shard, boolean isCut) {
         ShardSnapshot snapshot = context.openSnapshot(shard.getStoreShard());
-        return new Opened(shard.getIndex(), snapshot.getPosition().checkpoint(), snapshot);
+        return new Opened(shard.getIndex(), snapshot.getPosition().checkpoint(), snapshot, isCut);
     }
 
     void addSnapshots(List<Opened> snapshots) {
         for (Opened opened : snapshots) {
-            if (checkpoints.contains(opened.checkpoint) && findSnapshot(opened.checkpoint, opened.shard) == null) {
+            if (opened.isCut && opened.checkpoint.isAfter(directedCommit)) {
+                provisionalCuts.add(opened.checkpoint);
+            }
+            if (findSnapshot(opened.checkpoint, opened.shard) == null) {
                 snapshotsByPin
                         .computeIfAbsent(opened.checkpoint, checkpoint -> new TreeMap<>())
                         .put(opened.shard, opened.snapshot);
@@ -83,6 +109,20 @@ public final class PinnedSnapshots {
                 context.closeSnapshot(opened.snapshot);
             }
         }
+        while (provisionalCuts.size() > MAX_PROVISIONAL_CUT_COUNT) {
+            provisionalCuts.pollFirst();
+        }
+        closeUnneededSnapshots();
+    }
+
+    private void closeUnneededSnapshots() {
+        snapshotsByPin.entrySet().removeIf(entry -> {
+            boolean isUnneeded = !checkpoints.contains(entry.getKey()) && !provisionalCuts.contains(entry.getKey());
+            if (isUnneeded) {
+                entry.getValue().values().forEach(context::closeSnapshot);
+            }
+            return isUnneeded;
+        });
     }
 
     private List<Opened> openSnapshots(List<ShardReplica> candidates, List<CheckpointId> pinned) {
@@ -90,7 +130,7 @@ public final class PinnedSnapshots {
         for (ShardReplica shard : candidates) {
             if (pinned.contains(
                     context.getStore().getPosition(shard.getStoreShard()).checkpoint())) {
-                snapshots.add(openSnapshot(shard));
+                snapshots.add(openSnapshot(shard, false));
             }
         }
         return snapshots;

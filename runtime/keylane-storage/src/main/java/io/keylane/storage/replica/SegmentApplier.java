@@ -1,6 +1,6 @@
 package io.keylane.storage.replica;
 
-import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.format.PrefixDeletes;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.storage.log.LogEntry;
@@ -14,18 +14,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Applies one job's committed segments to the store, in log order and one batch at a time.
  *
- * <p>A read floor can reveal a commit before the directive that pins it. So a shard moves past a checkpoint only after
- * a directive has covered that checkpoint, or after {@code pinWaitNanos} without one.
+ * <p>A read floor can reveal a commit before the directive that pins it. So a shard moves past a job-wide checkpoint only after
+ * a directive has covered that checkpoint, or after {@code pinWaitNanos} without one. It never waits behind the epochs that its lane
+ * commits: only a cut can be pinned, and that gets a provisional snapshot.
  *
  * <p>Thread ownership: the main loop, except {@link #applyBatch}. Nothing is applied before {@link #start}.
  */
@@ -99,6 +102,7 @@ public final class SegmentApplier {
             QueuedSegment queued = queue.remove();
             if (queued.isCurrent()) {
                 batch.add(queued);
+                queued.segment.shard().lastAppliedKind = queued.segment.getKind();
                 batchBytes += getWeightBytes(queued.segment);
             } else {
                 releaseSegment(queued.segment);
@@ -106,9 +110,11 @@ public final class SegmentApplier {
         }
         if (!batch.isEmpty()) {
             isIdle = false;
-            List<CheckpointId> pinned = pins.getCheckpoints();
+            Predicate<StagedSegment> pinCondition = pins.createSnapshotCondition();
             context.computeResult(
-                    context.getApplyLoop(), () -> applyBatch(batch, pinned), result -> completeBatch(batch, result));
+                    context.getApplyLoop(),
+                    () -> applyBatch(batch, pinCondition),
+                    result -> completeBatch(batch, result));
         }
     }
 
@@ -175,7 +181,11 @@ public final class SegmentApplier {
         if (!log.isDurable(queued.segment.logEntry())) {
             return false;
         }
-        if (queued.segment.parent().epoch() <= Math.max(directiveEpoch, queued.segment.shard().directiveEpoch)) {
+        ShardReplica shard = queued.segment.shard();
+        // A stored position has no kind. A wait behind it would delay all lanes of the node.
+        EpochKind parentKind = Objects.requireNonNullElse(shard.lastAppliedKind, queued.segment.getKind());
+        if (parentKind != EpochKind.JOB_WIDE
+                || queued.segment.parent().epoch() <= Math.max(directiveEpoch, shard.directiveEpoch)) {
             return true;
         }
         if (!isWaitingForDirective) {
@@ -187,7 +197,7 @@ public final class SegmentApplier {
     }
 
     /** Runs on the apply loop. */
-    private BatchResult applyBatch(List<QueuedSegment> batch, List<CheckpointId> pinned) {
+    private BatchResult applyBatch(List<QueuedSegment> batch, Predicate<StagedSegment> pinCondition) {
         BatchResult result = new BatchResult(new BitSet(), new ArrayList<>());
         LogReader reader = new LogReader(context);
         for (int index = 0; index < batch.size(); index++) {
@@ -199,8 +209,8 @@ public final class SegmentApplier {
             ShardReplica shard = segment.shard();
             if (result.damagedShards.get(shard.getIndex()) || !tryApplySegment(segment, reader)) {
                 result.damagedShards.set(shard.getIndex());
-            } else if (pinned.contains(segment.position().checkpoint())) {
-                result.snapshots.add(pins.openSnapshot(shard));
+            } else if (pinCondition.test(segment)) {
+                result.snapshots.add(pins.openSnapshot(shard, segment.getKind() == EpochKind.CUT));
             }
         }
         return result;

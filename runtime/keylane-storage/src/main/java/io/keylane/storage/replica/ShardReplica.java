@@ -1,7 +1,7 @@
 package io.keylane.storage.replica;
 
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.ShardCommits;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.message.RepairMessage.PartPosition;
 import io.keylane.storage.log.LogEntry;
 import io.keylane.storage.log.SpillFile;
@@ -74,6 +74,21 @@ public final class ShardReplica {
 
     /** The highest epoch that a directive has named for this shard beyond the job's common commit. */
     long directiveEpoch = -1;
+
+    /** That of the last segment that the applier has taken; null after a start or an import. */
+    @Nullable
+    EpochKind lastAppliedKind;
+
+    /** The highest commit that the writer of the shard's lane has announced, and when it did. */
+    CheckpointId laneCommit = CheckpointId.INITIAL;
+
+    long laneCommitNanos;
+
+    /** The highest attempt that existed when the shard last lost segments; see {@link ShardVerification}. */
+    int lastLossAttempt;
+
+    /** The attempt that has since staged an epoch with the node's token, or 0. */
+    int tokenAttempt;
 
     /** The other replicas have reported runs, or log records that they keep, through this epoch. */
     long peerDurableEpoch;
@@ -269,9 +284,8 @@ public final class ShardReplica {
                 && !catchUpTarget.isAfter(applied);
     }
 
-    /** Returns whether the shard lacks a commit that it needs in order to catch up, or one of {@code overdue}. */
-    public boolean isBehind(ShardCommits overdue) {
-        return overdue.getCommit(index).isAfter(committed)
-                || (catchUpTarget != null && catchUpTarget.isAfter(committed));
+    /** Returns whether the shard lacks {@code overdue}, or a commit that it needs in order to catch up. */
+    boolean isBehind(CheckpointId overdue) {
+        return overdue.isAfter(committed) || (catchUpTarget != null && catchUpTarget.isAfter(committed));
     }
 }

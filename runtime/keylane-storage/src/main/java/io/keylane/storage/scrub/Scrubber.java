@@ -282,7 +282,7 @@ public final class Scrubber {
 
     /** The moves of a stopped job never finish, so the scrub does not wait for them. */
     private static boolean isMoving(Target target) {
-        return target.shard.getPeers().size() >= Placement.REPLICA_COUNT && !target.job.control.isStalled();
+        return target.shard.getPeers().size() >= Placement.REPLICA_COUNT && !target.job.control.isStalled(target.shard);
     }
 
     private boolean tryEndComparison(Target target, ReplicaComparison current) {
@@ -311,7 +311,7 @@ public final class Scrubber {
             return true;
         }
         if (current.isAbandoned(context.getNanos(), TIMEOUT_NANOS)
-                || (control.isStalled()
+                || (control.isStalled(target.shard)
                         && control.getCommitRate(target.shard).epoch()
                                 < current.getRequest().epoch())) {
             postponeTarget(target);

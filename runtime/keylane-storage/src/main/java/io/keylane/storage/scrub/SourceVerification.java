@@ -95,7 +95,7 @@ public final class SourceVerification {
     /** The request must reach each replica before that one applies the epoch, so each refusal extends the lead. */
     private ReplicaComparison createComparison() {
         JobControl.CommitRate rate = control.getCommitRate(shard);
-        long epoch = rate.epoch() + (control.isStalled() ? 0 : rate.recentEpochCount() + refusalCount);
+        long epoch = rate.epoch() + (control.isStalled(shard) ? 0 : rate.recentEpochCount() + refusalCount);
         return new ReplicaComparison(
                 ReplicaComparison.createRequest(control, random.nextLong(), shard.getIndex(), epoch, true),
                 shard.getPeers().stream()
@@ -115,7 +115,7 @@ public final class SourceVerification {
         }
         boolean isPending = getResult() == Result.PENDING;
         boolean isRefused = listAwaitedNodes().stream().anyMatch(comparison::hasRefused);
-        boolean isEpochUnreachable = control.isStalled()
+        boolean isEpochUnreachable = control.isStalled(shard)
                 && control.getCommitRate(shard).epoch()
                         < comparison.getRequest().epoch();
         if (isPending && (isRefused || isEpochUnreachable)) {

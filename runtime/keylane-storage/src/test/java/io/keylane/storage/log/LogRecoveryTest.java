@@ -132,10 +132,10 @@ final class LogRecoveryTest {
 
     @Test
     void refusesUnknownFormatVersion() {
-        fileBytes[LogCodec.HEADER_BYTES] = 3;
+        fileBytes[LogCodec.HEADER_BYTES] = 4;
 
         assertThatThrownBy(() -> LogCodec.readRecord(fileBytes, 0, endOffsets.get(0)))
-                .hasMessageContaining("formatVersion=3");
+                .hasMessageContaining("formatVersion=4");
     }
 
     private int findRecordIndex(int offset) {

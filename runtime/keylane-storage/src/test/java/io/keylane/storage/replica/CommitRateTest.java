@@ -13,6 +13,6 @@ class CommitRateTest {
         long[] sampledEpochs =
                 Arrays.stream(epochs.split(" ")).mapToLong(Long::parseLong).toArray();
 
-        assertThat(JobControl.estimateEpochCount(sampledEpochs)).isEqualTo(expectedCount);
+        assertThat(CommitSamples.estimateEpochCount(sampledEpochs)).isEqualTo(expectedCount);
     }
 }

@@ -35,7 +35,7 @@ final class OrphanBufferTest {
         OrphanBuffer buffer = new OrphanBuffer();
         for (int epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
             var batch = new SegmentBatch(new CheckpointId(1, epoch + 1), new CheckpointId(1, epoch), 0, segments);
-            buffer.addRequest(new PendingRequest("worker", new Client(1, 1, 0), epoch, epoch, batch));
+            buffer.addRequest(new PendingRequest("worker", new Client(1, 1, 0), epoch, epoch, batch, 0));
         }
         long weightBytes = buffer.getWeightBytes();
         segmentAccessCount = 0;

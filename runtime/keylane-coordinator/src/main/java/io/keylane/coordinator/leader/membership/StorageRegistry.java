@@ -23,6 +23,8 @@ import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
+import io.keylane.protocol.message.SealMessage.FenceRequest;
+import io.keylane.protocol.message.SealMessage.FenceResponse;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -157,6 +159,28 @@ public final class StorageRegistry {
         listJobIds(report)
                 .filter(context.state::isDeleted)
                 .forEach(jobId -> sendDeletion(report.endpoint().name(), new JobDeletion(jobId)));
+    }
+
+    /** A log that may have lost entries may also lack a seal, so it first needs the reports of the backup's holders. */
+    public void handleFenceRequest(String nodeName, FenceRequest request) {
+        for (JobRecord job : context.state.getJobs()) {
+            if (job.jobId() == request.jobId()
+                    && !(job.lifecycle() instanceof Lifecycle.LogLost)
+                    && hasHeardBackupHolders(job)
+                    && findNodeAhead(job) == null) {
+                StorageJobDirective directive = createJobDirective(job);
+                context.sendJobMessage(
+                        job,
+                        nodeName,
+                        new FenceResponse(
+                                job.jobId(),
+                                request.requestId(),
+                                context.state.getIdentity().historyId(),
+                                context.getDirectiveTerm(),
+                                directive.attempt(),
+                                directive.shardFences()));
+            }
+        }
     }
 
     /** If all disks are full, only the deletion itself frees the space for its backup. */
