@@ -26,6 +26,9 @@ public interface RunExchange {
 
     void setRole(long shard, Role role);
 
+    /** Declares whether this replica gets the reads of {@code shard} when the first one fails. */
+    void setStandby(long shard, boolean isStandby);
+
     /**
      * For each shard of {@code epochsByShard}, keeps the runs through that epoch out of merges with later runs, so that a
      * replica at that epoch needs only the later ones. It replaces the previous call's map.

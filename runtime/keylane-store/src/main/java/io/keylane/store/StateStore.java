@@ -110,6 +110,11 @@ public interface StateStore extends AutoCloseable {
         return false;
     }
 
+    /** Returns how many reads have reached the device since the store was opened. Thread-safe. */
+    default long getDeviceReadCount() {
+        return 0;
+    }
+
     /** Returns how this store shares flushes and merges with other replicas, if it can. */
     default Optional<RunExchange> getRunExchange() {
         return Optional.empty();

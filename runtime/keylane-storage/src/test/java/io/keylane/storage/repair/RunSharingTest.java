@@ -39,6 +39,7 @@ class RunSharingTest {
     private static final class ScriptedExchange implements RunExchange {
         final List<Long> sealEpochs = new ArrayList<>();
         Role role = Role.INDEPENDENT;
+        boolean isStandby;
         boolean isDue;
         int missingPageCount;
         int answeredCount;
@@ -47,6 +48,11 @@ class RunSharingTest {
         @Override
         public void setRole(long shard, Role newRole) {
             role = newRole;
+        }
+
+        @Override
+        public void setStandby(long shard, boolean newIsStandby) {
+            isStandby = newIsStandby;
         }
 
         @Override
@@ -129,6 +135,7 @@ class RunSharingTest {
         assertThat(stores)
                 .extracting(store -> store.role)
                 .containsExactly(Role.PRODUCER, Role.CONSUMER, Role.CONSUMER, Role.INDEPENDENT);
+        assertThat(stores).extracting(store -> store.isStandby).containsExactly(false, true, false, false);
         services.forEach(service -> service.deleteJob(JOB_ID));
         runMaintenance(1);
         assertThat(stores).allMatch(store -> store.role == Role.INDEPENDENT);

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class DataFile {
     private final Counter readCount;
     private final Counter deviceReadCount;
     private final Counter readBytes;
+    private final AtomicLong ownDeviceReadCount = new AtomicLong();
     private volatile boolean isGrowthAvoided;
 
     public DataFile(StoreDisk disk, MeterRegistry meters) {
@@ -201,9 +203,16 @@ public final class DataFile {
 
     /** Passes each range of {@code batch} to {@code handler}, in any order. */
     public void readRanges(RangeBatch batch, RangeBatch.Handler handler) {
-        deviceReadCount.increment(disk.readRanges(batch, handler));
+        int count = disk.readRanges(batch, handler);
+        deviceReadCount.increment(count);
+        ownDeviceReadCount.addAndGet(count);
         readCount.increment(batch.getRangeCount());
         readBytes.increment((double) batch.getByteCount());
+    }
+
+    /** Unlike the meter, this does not depend on the registry. */
+    public long getDeviceReadCount() {
+        return ownDeviceReadCount.get();
     }
 
     /** Reads a range of {@code extent} to the start of {@code target}. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ public final class PagePool {
     private int maxPageCount;
     private int createdPageCount;
     private int usedPageCount;
+    private final AtomicInteger retiredPageCount = new AtomicInteger();
 
     /** Each free page starts with the number of the next. */
     private int firstFreePage = NO_PAGE;
@@ -60,6 +62,15 @@ public final class PagePool {
 
     public synchronized long getUsedBytes() {
         return (long) usedPageCount << pageShift;
+    }
+
+    public synchronized long getFreeBytes() {
+        return getMaxBytes() - getUsedBytes();
+    }
+
+    /** Returns whether pages will become free when the current reads end. */
+    public boolean hasRetiredPages() {
+        return retiredPageCount.get() > 0;
     }
 
     public int getPageBytes() {
@@ -119,7 +130,11 @@ public final class PagePool {
     }
 
     void freePagesAfterCurrentReads(int[] pages) {
-        afterCurrentReads.execute(() -> Arrays.stream(pages).forEach(this::freePage));
+        retiredPageCount.addAndGet(pages.length);
+        afterCurrentReads.execute(() -> {
+            Arrays.stream(pages).forEach(this::freePage);
+            retiredPageCount.addAndGet(-pages.length);
+        });
     }
 
     /** Returns the memory to the system. Any later access to a page throws. */

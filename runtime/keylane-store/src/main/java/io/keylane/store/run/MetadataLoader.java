@@ -12,7 +12,7 @@ import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives slices the filters, indexes and tables that the {@link MetadataPlanner} has planned. The caller is in a read epoch. */
+/** Gives slices the filters, indexes and tables that the {@link MetadataPlanner} has planned. The caller holds a reference to each run. */
 public final class MetadataLoader {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataLoader.class);
 
@@ -20,6 +20,8 @@ public final class MetadataLoader {
     private static final int BATCH_BYTES = 1 << 20;
 
     private static final int BATCH_RANGE_COUNT = 128;
+
+    private static final int FIRST_PLANE_COUNT = 3;
 
     private record FilterLoad(RunSlice slice, Section section, int level) {
         boolean isNeeded() {
@@ -102,14 +104,27 @@ public final class MetadataLoader {
 
     /** Loads what fits in memory. Lookups work without the rest, and without what is damaged. */
     public void loadRuns(List<Run> runs) {
+        loadMetadata(runs, Integer.MAX_VALUE);
+        runs.stream().flatMap(Run::streamTableCaches).forEach(cache -> cache.loadPlannedTables(file, pool, scratch));
+    }
+
+    /** Loads the part that saves most reads: the indexes, Bloom filters and the first planes. */
+    public void loadFirstPlanes(List<Run> runs) {
+        loadMetadata(runs, FIRST_PLANE_COUNT);
+    }
+
+    private void loadMetadata(List<Run> runs, int maxPlaneCount) {
         List<RunSlice> slices =
                 runs.stream().flatMap(run -> run.slices.stream()).toList();
         List<FilterLoad> batch = new ArrayList<>();
         long batchBytes = 0;
         for (RunSlice slice : slices) {
             for (Section section : slice.getSections()) {
-                FilterLoad load = new FilterLoad(slice, section, slice.plannedLevel);
-                if (load.isNeeded()) {
+                FilterLoad load = new FilterLoad(
+                        slice,
+                        section,
+                        slice.isCompact ? Math.min(maxPlaneCount, slice.plannedLevel) : slice.plannedLevel);
+                if (load.isNeeded() && (!slice.isCompact || section.layout.getArrayBytes() <= pool.getFreeBytes())) {
                     batch.add(load);
                     batchBytes += load.getByteCount();
                 }
@@ -121,8 +136,9 @@ public final class MetadataLoader {
             }
         }
         loadFilters(batch);
-        slices.stream().filter(MetadataLoader::needsIndex).forEach(this::loadIndex);
-        runs.stream().flatMap(Run::streamTableCaches).forEach(cache -> cache.loadPlannedTables(file, pool, scratch));
+        slices.stream()
+                .filter(slice -> needsIndex(slice) && slice.indexBytes <= pool.getFreeBytes())
+                .forEach(this::loadIndex);
     }
 
     private void loadFilters(List<FilterLoad> loads) {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys of one class in a run. It is the unit to which the {@link MetadataPlanner} gives memory.
  *
- * <p>Thread ownership: readers use the lookup methods in a read epoch. One task plans, and one at a time loads, also in a
- * read epoch, so never while the run is freed.
+ * <p>Thread ownership: readers use the lookup methods in a read epoch. One task plans, and one at a time loads, with a
+ * reference to the run, so never while it is freed.
  */
 public final class RunSlice {
     private static final float[] BLOOM_FALSE_POSITIVE_RATES = {1, 0.24f, 0.03f, 0.003f};

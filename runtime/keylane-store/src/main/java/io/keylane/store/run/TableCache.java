@@ -10,9 +10,11 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the block reads of each table of a {@link RunSlice}, and holds the tables that the {@link MetadataPlanner} selects
+ * Counts the hits of each table of a {@link RunSlice}, and holds the tables that the {@link MetadataPlanner} selects
  * outside the heap. A table is read thousands of times as often as one of its entries, so a frequent key range is
  * recognized long before its entries would return to the entry cache. Tables are numbered from the slice's first.
+ *
+ * <p>False positives are not counted. They are frequent while a filter is missing, and tables would then displace the filters.
  *
  * <p>Thread ownership: as for the slice. The counts are hints, so races between readers are harmless.
  */
@@ -43,25 +45,21 @@ final class TableCache {
         lastTotalLookupCount = totalLookupCount;
     }
 
-    /** Counts a block read, and returns the table's blocks if they are in memory. */
+    /** Returns the table's blocks if they are in memory. */
     @Nullable
-    PagedBytes accessTable(int number) {
-        readCounts[number]++;
+    PagedBytes findBlocks(int number) {
         return contents.get(number);
     }
 
     /** Counts a block read that has found its key. */
-    void countHit() {
+    void countHit(int number) {
+        readCounts[number]++;
         hitCount++;
     }
 
     /** Lets new reads displace old ones. {@code totalLookupCount} is that of the shard and key class. */
     void updateCounts(long totalLookupCount) {
-        float readCount = 0;
-        for (float count : readCounts) {
-            readCount += count;
-        }
-        float factor = Math.min(1, COUNTED_READS_PER_TABLE * readCounts.length / readCount);
+        float factor = Math.min(1, COUNTED_READS_PER_TABLE * readCounts.length / hitCount);
         for (int number = 0; number < readCounts.length; number++) {
             readCounts[number] *= factor;
         }
@@ -145,7 +143,7 @@ final class TableCache {
         newLoadedTables.or(loadedTables);
         for (int number = missingTables.nextSetBit(0); number >= 0; number = missingTables.nextSetBit(number + 1)) {
             Table table = tables.get(number);
-            if (pool.getUsedBytes() + table.dataBytes > pool.getMaxBytes()) {
+            if (table.dataBytes > pool.getFreeBytes()) {
                 break;
             }
             try {

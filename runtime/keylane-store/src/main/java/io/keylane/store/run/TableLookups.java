@@ -19,9 +19,10 @@ final class TableLookups {
     private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
     private final int[] searchedKeyNumbers = new int[LookupGroup.MAX_KEY_COUNT];
 
-    /** The table cache of each lookup's slice, and the blocks that it has for the lookup's table. */
+    /** The table cache of each lookup's slice, the number of the lookup's table in it, and the cached blocks. */
     private final @Nullable TableCache[] tableCaches = new TableCache[LookupGroup.MAX_KEY_COUNT];
 
+    private final int[] tableNumbers = new int[LookupGroup.MAX_KEY_COUNT];
     private final @Nullable PagedBytes[] cachedTables = new PagedBytes[LookupGroup.MAX_KEY_COUNT];
 
     /** Returns the key's table for the next {@link #findCells}. If the slice has its index, it also finds the block. */
@@ -31,7 +32,8 @@ final class TableLookups {
         TableCache tableCache = slice.tableCache;
         if (tableCache != null) {
             tableCaches[lookup] = tableCache;
-            cachedTables[lookup] = tableCache.accessTable(number - slice.firstTable);
+            tableNumbers[lookup] = number - slice.firstTable;
+            cachedTables[lookup] = tableCache.findBlocks(tableNumbers[lookup]);
         }
         CompactIndex index = slice.index;
         if (index != null) {
@@ -133,7 +135,7 @@ final class TableLookups {
             keys.isInTableCache[key] = cachedTables[lookup] != null;
             TableCache tableCache = tableCaches[lookup];
             if (tableCache != null) {
-                tableCache.countHit();
+                tableCache.countHit(tableNumbers[lookup]);
             }
         }
     }

@@ -37,6 +37,7 @@ public record StoreContext(
         EntryCache cache,
         Set<Shard> shardsWithNewRuns,
         Map<Long, Role> roles,
+        Set<Long> standbyShards,
         Map<Long, ImportedRuns> imports,
         Queue<Long> suspectedShards,
         MeterRegistry meters) {
@@ -62,6 +63,7 @@ public record StoreContext(
                 new EntryCache(pages, hasher),
                 new LinkedHashSet<>(),
                 new ConcurrentHashMap<>(),
+                ConcurrentHashMap.newKeySet(),
                 new ConcurrentSkipListMap<>(),
                 new ConcurrentLinkedQueue<>(),
                 meters);

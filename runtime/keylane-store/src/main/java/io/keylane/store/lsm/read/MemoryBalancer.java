@@ -32,6 +32,9 @@ public final class MemoryBalancer implements BackgroundTask {
     private static final float ASSUMED_LOOKUP_COUNT = 0.1f;
     private static final float ASSUMED_CONSUMER_LOOKUP_COUNT = ASSUMED_LOOKUP_COUNT / 64;
 
+    /** Such a shard has six filter bits per key fewer than one that is read, which leaves filters for its small runs. */
+    private static final float STANDBY_FRACTION = 1f / 64;
+
     /** Shares of the off-heap budget. The reserve holds a new run's metadata until that of the merged runs is freed. */
     private static final double RESERVED_FRACTION = 0.03;
 
@@ -85,21 +88,36 @@ public final class MemoryBalancer implements BackgroundTask {
         for (Shard shard : changedShards) {
             planner.planNewRuns(describeShard(shard)).stream()
                     .filter(MetadataLoader::needsLoad)
-                    .forEach(run -> loads.addUrgentLoad(new Load(shard, run)));
+                    .forEach(run -> loads.addUrgentLoad(new Load(shard, run, false)));
         }
     }
 
     /** Returns whether the demand of any shard has surged. */
     private boolean followSurges() {
         List<Shard> shards = context.shards().listShards();
-        long totalCount =
-                shards.stream().mapToLong(shard -> shard.demand.getTotalCount()).sum();
-        float lookupCount = sumDemand(shards);
+        LookupDemand storeDemand = addDemands(shards);
         boolean hasSurge = false;
         for (Shard shard : shards) {
-            hasSurge |= shard.demand.followSurge(totalCount, lookupCount);
+            hasSurge |= shard.demand.followSurge(storeDemand);
         }
         return hasSurge;
+    }
+
+    private static LookupDemand addDemands(List<Shard> shards) {
+        LookupDemand storeDemand = new LookupDemand();
+        shards.forEach(shard -> storeDemand.addDemand(shard.demand));
+        return storeDemand;
+    }
+
+    /** Gives each shard that is next to take over its reads a part of the demand that it would then have. */
+    private void addStandbyDemand(List<Shard> shards) {
+        LookupDemand storeDemand = addDemands(shards);
+        long producerCount = shards.stream()
+                .filter(shard -> context.getRole(shard) == Role.PRODUCER)
+                .count();
+        shards.stream()
+                .filter(shard -> context.standbyShards().contains(shard.id))
+                .forEach(shard -> shard.demand.raiseCounts(storeDemand, STANDBY_FRACTION / Math.max(1, producerCount)));
     }
 
     private static float sumDemand(List<Shard> shards) {
@@ -109,6 +127,7 @@ public final class MemoryBalancer implements BackgroundTask {
 
     private void planMemory() {
         List<Shard> shards = context.shards().listShards();
+        addStandbyDemand(shards);
         float lookupCount = updateDemand(shards);
         limitCache((long) (cacheFraction * context.pages().getMaxBytes()));
         if (!context.runs().getFilters().hasAllFilters() || context.bypassesPageCache()) {
@@ -138,11 +157,11 @@ public final class MemoryBalancer implements BackgroundTask {
             double shardLookupCount = shard.demand().sumCounts() + shard.assumedLookupCount();
             for (Run run : shard.runs()) {
                 if (MetadataLoader.exceedsPlan(run)) {
-                    shrunkRuns.add(new Load(shards.get(index), run));
+                    shrunkRuns.add(new Load(shards.get(index), run, false));
                 }
                 if (MetadataLoader.needsLoad(run)) {
                     grownRuns.add(new RankedLoad(
-                            new Load(shards.get(index), run),
+                            new Load(shards.get(index), run, true),
                             run.getStatistics().dataBytes() / shardLookupCount));
                 }
             }
