@@ -5,9 +5,10 @@ package io.keylane.stateclient;
  * useless hedges are limited. Retries of requests that a node may still be working on draw from the same budget.
  */
 public final class HedgeBudget {
-    private static final int TOKENS_PER_HEDGE = 10;
-    /** See {@link ReplicaSelector#isStateOnDevice}. Such a hedge is not refunded. */
-    private static final int TOKENS_PER_EXPENSIVE_HEDGE = 40;
+    static final int TOKENS_PER_HEDGE = 10;
+
+    /** See {@link ReplicaSelector#isStateOnDevice}. Such a hedge is refunded only if it went to the same node. */
+    static final int TOKENS_PER_DEVICE_HEDGE = 40;
 
     private static final int INITIAL_TOKENS = 32 * TOKENS_PER_HEDGE;
     private static final int MAX_TOKENS = 2048 * TOKENS_PER_HEDGE;
@@ -27,7 +28,11 @@ public final class HedgeBudget {
     }
 
     public void refundHedge() {
-        tokenCount = Math.min(MAX_TOKENS, tokenCount + TOKENS_PER_HEDGE);
+        refundTokens(TOKENS_PER_HEDGE);
+    }
+
+    void refundTokens(int count) {
+        tokenCount = Math.min(MAX_TOKENS, tokenCount + count);
     }
 
     /** A hedge that leaves an avoided node for a healthy one needs no budget. */
@@ -35,21 +40,24 @@ public final class HedgeBudget {
         return settings.isHedgingEnabled() && previousNode.isAvoided() && !nextNode.isAvoided();
     }
 
-    /** If hedges are expensive, half of the budget is for requests that are still open after their first timeout. */
-    public boolean admitHedge(boolean isExpensive, int timeoutCount) {
+    public boolean admitHedge() {
+        return settings.isHedgingEnabled() && takeTokens(TOKENS_PER_HEDGE, 0);
+    }
+
+    /** Half of the budget is for requests that are still open after their first timeout. */
+    boolean admitDeviceHedge(int timeoutCount) {
         return settings.isHedgingEnabled()
-                && (isExpensive
-                        ? takeTokens(TOKENS_PER_EXPENSIVE_HEDGE, timeoutCount == 0 ? MAX_TOKENS / 2 : INITIAL_TOKENS)
-                        : takeTokens(TOKENS_PER_HEDGE, 0));
+                && takeTokens(TOKENS_PER_DEVICE_HEDGE, timeoutCount == 0 ? MAX_TOKENS / 2 : INITIAL_TOKENS);
     }
 
     /** An empty budget is refilled once per {@code maxRetryDelayNanos}, so that retries go on without new requests. */
-    public boolean admitRetry(long nowNanos) {
-        if (tokenCount < TOKENS_PER_HEDGE && nowNanos - refillNanos >= settings.maxRetryDelayNanos()) {
+    public boolean admitRetry(boolean isOnDevice, long nowNanos) {
+        int takenCount = isOnDevice ? TOKENS_PER_DEVICE_HEDGE : TOKENS_PER_HEDGE;
+        if (tokenCount < takenCount && nowNanos - refillNanos >= settings.maxRetryDelayNanos()) {
             refillNanos = nowNanos;
             tokenCount = INITIAL_TOKENS;
         }
-        return takeTokens(TOKENS_PER_HEDGE, 0);
+        return takeTokens(takenCount, 0);
     }
 
     /** Returns whether a hedge may go to a second replica at the same time, which only an unused budget allows. */

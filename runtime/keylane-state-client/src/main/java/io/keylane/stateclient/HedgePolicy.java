@@ -58,9 +58,14 @@ public final class HedgePolicy {
         }
     }
 
+    /** Returns whether no hedge was timed recently. */
+    boolean needsTimedHedge(long nowNanos) {
+        return (double) (nowNanos - timedHedgeNanos) > maxQuantileNanos / 2;
+    }
+
     /** Starts to time the repeated transmission {@code requestId}, unless a recent one is still unanswered. */
     public void recordRepetition(long requestId, long nowNanos) {
-        if ((double) (nowNanos - timedHedgeNanos) > maxQuantileNanos / 2) {
+        if (needsTimedHedge(nowNanos)) {
             recordResponse(timedHedgeId, nowNanos);
         }
         if (timedHedgeId == NO_REQUEST) {

@@ -1,25 +1,32 @@
 package io.keylane.stateclient;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.keylane.protocol.message.NodeLoad;
+
 /**
  * Decides whether requests avoid one storage node. A dead, paused, slow or lagging node all look the same: most of its
  * recent requests miss the hedge delay. An avoided node gets one request per probe interval, and is used again when it
- * answers in time.
+ * answers in time. A saturated node is late too, but says why. It keeps its requests, and the job slows down.
  */
 final class NodeHealth {
     /** Fewer misses than this are explained by the latency tail of a healthy node. */
     private static final int MIN_MISS_COUNT = 3;
 
     /** Where avoidance is expensive, it needs this many hedge delays without an answer, or probe intervals of mostly misses. */
-    private static final int MIN_SILENT_DELAY_COUNT = 4;
+    private static final int MIN_SILENT_DELAY_COUNT = 8;
 
     private static final int MIN_SLOW_INTERVAL_COUNT = 10;
 
     private final String name;
     private final long probeIntervalNanos;
+    private final long retryTimeoutNanos;
+    private NodeLoad load = NodeLoad.IN_MEMORY;
     private int hitCount;
     private int missCount;
     private long decayNanos;
     private long answerNanos;
+    private long answeredStartNanos;
     /** The last time at which most requests were answered in time. */
     private long healthyNanos;
 
@@ -27,12 +34,13 @@ final class NodeHealth {
     private boolean isProbed;
     private long nextProbeNanos;
 
-    NodeHealth(String name, long probeIntervalNanos, long nowNanos) {
+    NodeHealth(String name, ClientSettings settings, long nowNanos) {
         this.name = name;
-        this.probeIntervalNanos = probeIntervalNanos;
+        this.probeIntervalNanos = settings.probeIntervalNanos();
+        this.retryTimeoutNanos = settings.retryTimeoutNanos();
         this.decayNanos = nowNanos;
-
         this.answerNanos = nowNanos;
+        this.answeredStartNanos = nowNanos;
         this.healthyNanos = nowNanos;
     }
 
@@ -44,16 +52,51 @@ final class NodeHealth {
         return isAvoided;
     }
 
-    /** Returns whether a new request may go to this node, which makes it the probe if the node is avoided. */
-    boolean admitRequest(long nowNanos) {
-        if (!isAvoided) {
+    boolean isDegraded() {
+        return load.isDegraded();
+    }
+
+    /** Returns whether most of the latest requests were answered in time, so that a late one is an exception. */
+    boolean isResponsive() {
+        return !isAvoided && hitCount > missCount;
+    }
+
+    /** Returns whether a request that started at {@code startNanos} or later has been answered. */
+    boolean hasAnsweredSince(long startNanos) {
+        return answeredStartNanos - startNanos >= 0;
+    }
+
+    void recordLoad(NodeLoad newLoad, long nowNanos) {
+        load = newLoad;
+        answerNanos = nowNanos;
+        healthyNanos = load.isSaturated() ? nowNanos : healthyNanos;
+    }
+
+    /** Returns 0 if the node has been silent for longer than its queue explains. */
+    long getQueueDelayNanos(long nowNanos) {
+        long delayNanos = MILLISECONDS.toNanos(load.queueDelayMillis());
+        return nowNanos - answerNanos < retryTimeoutNanos + 2 * delayNanos ? delayNanos : 0;
+    }
+
+    boolean isSaturated(long nowNanos) {
+        return load.isSaturated() && getQueueDelayNanos(nowNanos) > 0;
+    }
+
+    /** Returns whether an unanswered request of {@code ageNanos} is still in the queue of a saturated node. */
+    boolean isQueued(long ageNanos, long nowNanos) {
+        return !isAvoided && isSaturated(nowNanos) && ageNanos < load.getDeadlineNanos();
+    }
+
+    /** Returns whether a new request may go to this node, which makes it the probe if the node is avoided or {@code isReplaced}. */
+    boolean admitRequest(boolean isReplaced, long nowNanos) {
+        if (!isAvoided && !isReplaced) {
             return true;
         }
         if (nowNanos - nextProbeNanos < 0) {
             return false;
         }
         nextProbeNanos = nowNanos + probeIntervalNanos;
-        isProbed = true;
+        isProbed = isAvoided;
         return true;
     }
 
@@ -72,7 +115,8 @@ final class NodeHealth {
     }
 
     /** Records any answer to a first transmission. */
-    void recordAnswer(long nowNanos) {
+    void recordAnswer(long startNanos, long nowNanos) {
+        answeredStartNanos = startNanos - answeredStartNanos > 0 ? startNanos : answeredStartNanos;
         answerNanos = nowNanos;
     }
 

@@ -58,6 +58,11 @@ final class RemoteStateClient implements StateClient {
     }
 
     @Override
+    public long getQueueDelayNanos() {
+        return entryReader.getQueueDelayNanos();
+    }
+
+    @Override
     public void setReadFloor(CheckpointId floor) {
         entryReader.raiseFloor(floor);
     }

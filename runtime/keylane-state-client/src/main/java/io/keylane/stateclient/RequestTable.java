@@ -48,6 +48,9 @@ final class RequestTable<T> {
     /** With this many expected timeouts, the probability of none is 14%. */
     private static final int MIN_EXPECTED_TIMEOUT_COUNT = 2;
 
+    /** Another replica reads about ten blocks per key, so more hedges would delay its own reads. */
+    private static final int MAX_DEVICE_HEDGE_COUNT = 32;
+
     private static final class Slot<T> {
         final int index;
 
@@ -63,7 +66,10 @@ final class RequestTable<T> {
         int transmission;
         int timeoutCount;
         int refusalCount;
-        boolean hasUsedBudget;
+        boolean hasChangedNode;
+
+        /** What the budget gets back if a repeated transmission wins. */
+        int refundTokenCount;
 
         /** Whether the last transmission was refused or may be lost, so that another one duplicates no work. */
         boolean isUnsent;
@@ -148,7 +154,8 @@ final class RequestTable<T> {
         slot.transmission = 0;
         slot.timeoutCount = 0;
         slot.refusalCount = 0;
-        slot.hasUsedBudget = false;
+        slot.hasChangedNode = false;
+        slot.refundTokenCount = 0;
         slot.isUnsent = false;
         slot.startNanos = startNanos;
         slot.queuedNanos = startNanos;
@@ -166,8 +173,8 @@ final class RequestTable<T> {
         }
         if (requestId == slot.firstRequestId) {
             recordFirstAnswer(slot.firstNodeId, nowNanos - slot.startNanos, slot.timeoutCount > 0, nowNanos);
-        } else if (slot.hasUsedBudget) {
-            budget.refundHedge();
+        } else {
+            budget.refundTokens(slot.refundTokenCount);
         }
         countCompletion(Math.min(1, slot.timeoutCount));
         T request = slot.request;
@@ -177,6 +184,15 @@ final class RequestTable<T> {
         usedSlots.clear(slot.index);
         usedSlotCount--;
         return request;
+    }
+
+    /** Returns the node of the first or last transmission of an open request, or else -1. */
+    int findNodeId(long requestId) {
+        Slot<T> slot = findSlot(requestId);
+        if (slot != null && requestId == slot.firstRequestId) {
+            return slot.firstNodeId;
+        }
+        return slot != null && requestId == slot.getLastRequestId() ? slot.lastNodeId : -1;
     }
 
     /** Passes a refused request on at once, until each replica has had it. {@link #flushRequests} must follow. */
@@ -235,7 +251,7 @@ final class RequestTable<T> {
     private void recordFirstAnswer(int nodeId, long latencyNanos, boolean hasTimedOut, long nowNanos) {
         policy.recordLatency(latencyNanos);
         NodeHealth node = selector.getNode(nodeId);
-        node.recordAnswer(nowNanos);
+        node.recordAnswer(nowNanos - latencyNanos, nowNanos);
         if (!hasTimedOut) {
             node.recordHit(nowNanos, policy.getHedgeDelayNanos());
         }
@@ -267,36 +283,64 @@ final class RequestTable<T> {
     }
 
     private void handleTimeout(Slot<T> slot, long nowNanos) {
-        NodeHealth previousNode = selector.getNode(slot.lastNodeId);
         if (slot.timeoutCount == 0) {
             timedOutCount++;
         }
+        if (slot.isUnsent || !selector.getNode(slot.lastNodeId).isQueued(nowNanos - slot.startNanos, nowNanos)) {
+            repeatLateRequest(slot, nowNanos);
+        }
+        slot.timeoutCount = Math.min(slot.timeoutCount + 1, QUEUE_COUNT - 1);
+        requeueSlot(slot, nowNanos);
+    }
+
+    private void repeatLateRequest(Slot<T> slot, long nowNanos) {
+        NodeHealth previousNode = selector.getNode(slot.lastNodeId);
+        boolean isOnDevice = selector.isStateOnDevice();
         // Only later timeouts show that a silence lasts.
-        if (slot.timeoutCount == 0 || (slot.transmission == 0 && selector.isStateOnDevice())) {
+        if (slot.timeoutCount == 0 || (!slot.hasChangedNode && isOnDevice)) {
             recordMiss(slot, nowNanos);
         }
         if (slot.transmission == 0) {
-
             previousNode.postponeProbe(nowNanos);
         }
         // A retry also visits avoided nodes, because one of them may be the only replica that can answer.
         boolean isRetry = nowNanos - slot.startNanos >= policy.getRetryTimeoutNanos();
-        int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, !isRetry || slot.transmission == 0);
-        boolean isFree = budget.isFreeHedge(previousNode, selector.getNode(nodeId));
+        int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, !isRetry || !slot.hasChangedNode);
+        NodeHealth nextNode = selector.getNode(nodeId);
+        boolean isFree = budget.isFreeHedge(previousNode, nextNode);
         if (isRetry) {
-            if (slot.isUnsent || (isFree && selector.isStateOnDevice()) || budget.admitRetry(nowNanos)) {
-                slot.hasUsedBudget |= !slot.isUnsent;
+            if (slot.isUnsent || (isFree && isOnDevice) || budget.admitRetry(isOnDevice, nowNanos)) {
+                slot.refundTokenCount = slot.isUnsent ? slot.refundTokenCount : HedgeBudget.TOKENS_PER_HEDGE;
                 resendRequest(slot, nodeId, false);
             }
-        } else if (isFree || budget.admitHedge(selector.isStateOnDevice(), slot.timeoutCount)) {
-            slot.hasUsedBudget |= !selector.isStateOnDevice();
+        } else if (isOnDevice && !isFree) {
+            hedgeDeviceRead(slot, nodeId, nowNanos);
+        } else if (isFree || (!nextNode.isSaturated(nowNanos) && budget.admitHedge())) {
+            slot.refundTokenCount = isOnDevice ? 0 : HedgeBudget.TOKENS_PER_HEDGE;
             resendRequest(slot, nodeId, true);
-            if (slot.transmission == 1 && !previousNode.isAvoided() && !selector.isStateOnDevice()) {
-                sendSecondHedge(slot);
+            if (slot.transmission == 1 && !previousNode.isAvoided()) {
+                sendSecondHedge(slot, nowNanos);
             }
         }
-        slot.timeoutCount = Math.min(slot.timeoutCount + 1, QUEUE_COUNT - 1);
-        requeueSlot(slot, nowNanos);
+    }
+
+    /**
+     * Another replica lacks the filters, and needs several device reads. So a node that has answered later requests gets this one
+     * again, and another of its readers takes it. If the node itself is late, hedges end no drain unless all open requests get one, but a single one
+     * measures the alternative.
+     */
+    private void hedgeDeviceRead(Slot<T> slot, int nextNodeId, long nowNanos) {
+        NodeHealth node = selector.getNode(slot.lastNodeId);
+        if (node.isResponsive()) {
+            if (node.hasAnsweredSince(slot.startNanos) && budget.admitDeviceHedge(slot.timeoutCount)) {
+                slot.refundTokenCount += HedgeBudget.TOKENS_PER_DEVICE_HEDGE;
+                resendRequest(slot, slot.lastNodeId, true);
+            }
+        } else if (!selector.getNode(nextNodeId).isSaturated(nowNanos)
+                && (requestCount <= MAX_DEVICE_HEDGE_COUNT || policy.needsTimedHedge(nowNanos))
+                && budget.admitDeviceHedge(slot.timeoutCount)) {
+            resendRequest(slot, nextNodeId, true);
+        }
     }
 
     private void recordMiss(Slot<T> slot, long nowNanos) {
@@ -306,9 +350,10 @@ final class RequestTable<T> {
     }
 
     /** An epoch has so many reads that some are slow on two replicas, and it waits for the slowest. */
-    private void sendSecondHedge(Slot<T> slot) {
+    private void sendSecondHedge(Slot<T> slot, long nowNanos) {
         int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, true);
-        if (!selector.getNode(nodeId).isAvoided() && budget.admitSecondHedge()) {
+        NodeHealth node = selector.getNode(nodeId);
+        if (!node.isAvoided() && !node.isSaturated(nowNanos) && budget.admitSecondHedge()) {
             resendRequest(slot, nodeId, true);
         }
     }
@@ -317,9 +362,12 @@ final class RequestTable<T> {
         T request = Objects.requireNonNull(slot.request);
         sender.countRepetition(request, isHedge);
         slot.isUnsent = false;
-        slot.lastNodeId = nodeId;
         slot.transmission = slot.transmission % TRANSMISSION_MASK + 1;
-        policy.recordRepetition(slot.getLastRequestId(), loop.getNanos());
+        if (nodeId != slot.lastNodeId) {
+            slot.hasChangedNode = true;
+            slot.lastNodeId = nodeId;
+            policy.recordRepetition(slot.getLastRequestId(), loop.getNanos());
+        }
         sender.sendRequest(nodeId, slot.getLastRequestId(), request);
     }
 

@@ -25,6 +25,11 @@ public interface StateClient {
         return Integer.MAX_VALUE;
     }
 
+    /** Returns the longest {@code NodeLoad.queueDelayMillis} that a storage node has recently reported to this thread. */
+    default long getQueueDelayNanos() {
+        return 0;
+    }
+
     /** Adds 1 while a checkpoint or refused input waits for the reads of a task or fragment, and -1 afterwards. */
     default void addWaitingTasks(int count) {}
 

@@ -6,6 +6,7 @@ import io.keylane.api.state.State;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.NodeLoad;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -37,7 +38,7 @@ public final class FakeStorageNode implements MessageHandler {
     public final List<StorageMessage> requests = new ArrayList<>();
     public ToLongFunction<RandomGenerator> latency = REMOTE_LATENCY;
     public Status status = Status.OK;
-    boolean isStateOnDevice;
+    NodeLoad load = NodeLoad.IN_MEMORY;
     boolean returnsWrongValues;
     long readCount;
 
@@ -193,8 +194,7 @@ public final class FakeStorageNode implements MessageHandler {
                 Entries.writeCell(result, key, 0, key.length, State.NO_EXPIRY);
             }
             sendLater(
-                    senderName,
-                    new StorageMessage.ReadResponse(request.client(), status, result.toByteArray(), isStateOnDevice));
+                    senderName, new StorageMessage.ReadResponse(request.client(), status, result.toByteArray(), load));
         }
     }
 

@@ -32,6 +32,11 @@ record FragmentClient(boolean hasState, EventLoop loop, StateClient client) impl
     }
 
     @Override
+    public long getQueueDelayNanos() {
+        return client.getQueueDelayNanos();
+    }
+
+    @Override
     public void setReadFloor(CheckpointId floor) {
         client.setReadFloor(floor);
     }

@@ -3,6 +3,7 @@ package io.keylane.engine.task;
 import io.keylane.engine.flow.ChainedKeyLimit;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlow;
+import io.keylane.engine.flow.ReadQueueLimit;
 import io.keylane.engine.flow.ReadSlots;
 
 /**
@@ -18,11 +19,13 @@ final class InputLimits {
     private final long[] reportedLimitBytes;
     private final long[] reportedBufferBytes;
     private final ReadSlots readSlots;
+    private final ReadQueueLimit readQueueLimit;
     private final ChainedKeyLimit chainedKeyLimit = new ChainedKeyLimit();
 
     InputLimits(TaskComponents parts) {
         this.parts = parts;
         readSlots = new ReadSlots(parts.client.getMaxReadsInFlight());
+        readQueueLimit = new ReadQueueLimit(parts.loop.getNanos());
 
         creditConsumer = parts.listener::returnInputCredit;
         reportedLimitBytes = new long[parts.flows.getSourceFlowCount()];
@@ -46,6 +49,8 @@ final class InputLimits {
             finishedCount += parts.flows.getFlow(flowIndex).getRoundFinishedCount();
         }
         long readLimit = readSlots.updateRecordLimit(finishedCount, parts.executor.getFinishedReadCount());
+        long queueLimit = readQueueLimit.updateRecordLimit(
+                parts.client.getQueueDelayNanos(), parts.executor.getPendingCount() + finishedCount, nowNanos);
         boolean hasHigherLimit = false;
         for (int flowIndex = 0; flowIndex < parts.flows.getFlowCount(); flowIndex++) {
             InputFlow flow = parts.flows.getFlow(flowIndex);
@@ -60,7 +65,8 @@ final class InputLimits {
             if (isChainedInput(flow)) {
                 keyLimit = chainedKeyLimit.updateRecordLimit(keyLimit, flow, nowNanos);
             }
-            long slowRecordLimit = Math.min(keyLimit, flow.hasMadeCalls() ? callLimit : Long.MAX_VALUE);
+            long slowRecordLimit =
+                    Math.min(keyLimit, Math.min(queueLimit, flow.hasMadeCalls() ? callLimit : Long.MAX_VALUE));
             // Timers precede the sources, and so may claim the whole thread.
             flow.finishRound(
                     durationNanos,

@@ -81,8 +81,7 @@ final class WarmUpEnvironment extends ForwardingEnvironment {
         Client client = toggleMask(response.client());
         if (client.index() >>> THREAD_INDEX_BITS == 0) {
             responseHandler.accept(
-                    nodeName,
-                    new ReadResponse(client, response.status(), response.results(), response.isStateOnDevice()));
+                    nodeName, new ReadResponse(client, response.status(), response.results(), response.load()));
         }
     }
 

@@ -19,16 +19,16 @@ import java.util.List;
  *
  * <pre>
  * request:  1, client, floor's attempt and epoch, length, reads
- * response: 2, client, status * 2 + isStateOnDevice, length, results
  * scan:     3, client, request id, shard, floor, isPinned, sized fromKey and toKey, maxEntryCount, maxBytes
  * page:     4, client, request id, status * 2 + isLast, length, entries
+ * response: 5, client, status * 2 + isStateOnDevice, queueDelayMillis * 2 + isDegraded, length, results
  * </pre>
  */
 final class ReadMessageCodec {
     private static final int REQUEST = 1;
-    private static final int RESPONSE = 2;
     private static final int SCAN_REQUEST = 3;
     private static final int SCAN_RESPONSE = 4;
+    private static final int RESPONSE = 5;
     private static final int MAX_BYTE = 0xff;
     private static final List<Status> STATUSES = List.of(Status.values());
 
@@ -42,7 +42,9 @@ final class ReadMessageCodec {
             writeArray(request.reads(), writer);
         } else if (message instanceof ReadResponse response) {
             writeHeader(RESPONSE, response.client(), writer);
-            writeFlags(response.status(), response.isStateOnDevice(), writer);
+            NodeLoad load = response.load();
+            writeFlags(response.status(), load.isStateOnDevice(), writer);
+            writer.writeVarLong(2L * load.queueDelayMillis() + (load.isDegraded() ? 1 : 0));
             writeArray(response.results(), writer);
         } else if (message instanceof ScanRequest scan && scan.search() == null) {
             writeHeader(SCAN_REQUEST, scan.client(), writer);
@@ -68,7 +70,7 @@ final class ReadMessageCodec {
 
     static boolean startsWithReadMessage(ByteReader reader) {
         int type = reader.getRemainingBytes() == 0 ? 0 : reader.getArray()[reader.getPosition()];
-        return type >= REQUEST && type <= SCAN_RESPONSE;
+        return type == REQUEST || (type >= SCAN_REQUEST && type <= RESPONSE);
     }
 
     /** Requires {@link #startsWithReadMessage}, and reads all remaining bytes. */
@@ -85,7 +87,9 @@ final class ReadMessageCodec {
                     case REQUEST -> new ReadRequest(client, readFloor(reader), reader.readSizedBytes());
                     case RESPONSE -> {
                         int flags = reader.readVarInt();
-                        yield new ReadResponse(client, getStatus(flags), reader.readSizedBytes(), flags % 2 == 1);
+                        long delay = reader.readVarLong();
+                        NodeLoad load = new NodeLoad(flags % 2 == 1, (delay & 1) == 1, (int) (delay >> 1));
+                        yield new ReadResponse(client, getStatus(flags), reader.readSizedBytes(), load);
                     }
                     case SCAN_REQUEST ->
                         new ScanRequest(

@@ -230,16 +230,14 @@ public sealed interface StorageMessage extends Message {
      *
      * @param results repeated: read id (variable-width), then a cell as in {@code Entries} if the status is OK, or its
      *     length if it is TOO_LARGE
-     * @param isStateOnDevice whether the node's data is far larger than its memory. A read then costs several times as much on
-     *     a replica that does not usually get its shard's reads.
+     * @param load is meaningful if the status is OK
      */
-    record ReadResponse(Client client, Status status, byte[] results, boolean isStateOnDevice)
-            implements StorageMessage {
+    record ReadResponse(Client client, Status status, byte[] results, NodeLoad load) implements StorageMessage {
         /** Bounds the memory of reads in flight, whose sizes a client cannot know. */
         public static final int MAX_CELL_BYTES = 128 << 10;
 
         public ReadResponse(Client client, Status status, byte[] results) {
-            this(client, status, results, false);
+            this(client, status, results, NodeLoad.IN_MEMORY);
         }
     }
 

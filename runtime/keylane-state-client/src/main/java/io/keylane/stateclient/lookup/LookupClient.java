@@ -396,8 +396,8 @@ public final class LookupClient implements MessageHandler {
             return true;
         }
         return nowNanos - pending.startNanos < hedgePolicy.getRetryTimeoutNanos()
-                ? hedgeBudget.admitHedge(false, pending.timeoutCount)
-                : hedgeBudget.admitRetry(nowNanos);
+                ? hedgeBudget.admitHedge()
+                : hedgeBudget.admitRetry(false, nowNanos);
     }
 
     private String describeDelay(PendingKey key) {

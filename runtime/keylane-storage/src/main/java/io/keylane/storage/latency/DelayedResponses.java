@@ -2,6 +2,7 @@ package io.keylane.storage.latency;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.NodeLoad;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.ReadResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class DelayedResponses {
     private static final int INITIAL_RESPONSE_BYTES = 1024;
 
-    record Recipient(String nodeName, Client client, boolean isStateOnDevice) {}
+    record Recipient(String nodeName, Client client, NodeLoad load) {}
 
     private record Envelope(String nodeName, Message message) {}
 
@@ -63,7 +64,7 @@ final class DelayedResponses {
     private void closeResponse(Recipient recipient, ByteWriter results) {
         envelopes.add(new Envelope(
                 recipient.nodeName,
-                new ReadResponse(recipient.client, Status.OK, results.toByteArray(), recipient.isStateOnDevice)));
+                new ReadResponse(recipient.client, Status.OK, results.toByteArray(), recipient.load)));
         results.truncate(0);
     }
 }

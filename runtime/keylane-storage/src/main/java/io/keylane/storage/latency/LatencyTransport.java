@@ -134,7 +134,7 @@ final class LatencyTransport implements Transport {
     }
 
     private void delayReads(String nodeName, ReadResponse response, LongSupplier dueTicks) {
-        Recipient recipient = new Recipient(nodeName, response.client(), response.isStateOnDevice());
+        Recipient recipient = new Recipient(nodeName, response.client(), response.load());
         ByteWriter refusedIds = new ByteWriter(0);
         EntryCursor cursor = new EntryCursor();
         for (ByteReader reader = new ByteReader(response.results()); reader.getRemainingBytes() > 0; ) {

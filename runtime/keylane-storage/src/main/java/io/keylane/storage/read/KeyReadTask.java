@@ -3,7 +3,6 @@ package io.keylane.storage.read;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.EntryCursor;
-import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.storage.read.ReadResponder.Recipient;
 import io.keylane.storage.replica.JobReplica;
@@ -69,7 +68,7 @@ final class KeyReadTask implements ReaderPool.Task {
 
     /** For a reader. An expired task reads nothing, so all its keys are refused. */
     boolean isExpired() {
-        return context.getNanos() - arrivalNanos > ReadRequest.DEADLINE_NANOS;
+        return responder.isExpired(arrivalNanos);
     }
 
     /** Consumes the cells of the first keys, at most {@code maxCount}, and returns their number. For a reader. */

@@ -17,12 +17,18 @@ final class ReadResponder {
     record Recipient(String nodeName, Client client) {}
 
     private final StorageContext context;
-
+    private final LoadMeter loadMeter;
     private final AtomicLong resultBytes = new AtomicLong();
     private long queuedBytes;
 
-    ReadResponder(StorageContext context) {
+    ReadResponder(StorageContext context, LoadMeter loadMeter) {
         this.context = context;
+        this.loadMeter = loadMeter;
+    }
+
+    /** Returns whether the client of a read has asked other replicas by now. For a reader. */
+    boolean isExpired(long arrivalNanos) {
+        return context.getNanos() - arrivalNanos > loadMeter.getLoad().getDeadlineNanos();
     }
 
     /** Refuses the reads from {@code start} on at once, if there are any. */
@@ -41,9 +47,9 @@ final class ReadResponder {
     }
 
     void sendResults(Recipient recipient, Status status, ByteWriter results) {
-        boolean isStateOnDevice = status == Status.OK && context.getStore().isStateOnDevice();
         context.sendMessage(
-                recipient.nodeName, new ReadResponse(recipient.client, status, results.toByteArray(), isStateOnDevice));
+                recipient.nodeName,
+                new ReadResponse(recipient.client, status, results.toByteArray(), loadMeter.getLoad()));
     }
 
     /** Adds a positive or negative amount for queued requests. */

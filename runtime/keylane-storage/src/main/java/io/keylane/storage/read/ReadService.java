@@ -22,6 +22,8 @@ import java.util.List;
  * <p>Thread ownership: the main loop.
  */
 public final class ReadService {
+    private static final int DEVICE_FLOOR_WAIT_FACTOR = 10;
+
     private record WaitingRequest(long queuedBytes, Runnable retry) {}
 
     private final StorageContext context;
@@ -32,8 +34,9 @@ public final class ReadService {
 
     public ReadService(StorageContext context) {
         this.context = context;
-        this.responder = new ReadResponder(context);
-        this.readers = new ReaderPool(context, responder);
+        LoadMeter loadMeter = new LoadMeter(context.getMetrics(), context.getNanos());
+        this.responder = new ReadResponder(context, loadMeter);
+        this.readers = new ReaderPool(context, responder, loadMeter);
     }
 
     /** Frees the threads and buffers of a job that gets no more requests. */
@@ -176,8 +179,11 @@ public final class ReadService {
         return mayOpenSnapshot ? Availability.APPLYING : Availability.UNAVAILABLE;
     }
 
+    /** If the state is on the device, another replica would need several device reads for a refused key. */
     private boolean mayWait(long arrivalNanos) {
-        return context.getNanos() - arrivalNanos < context.getSettings().reads().floorWaitNanos();
+        long waitNanos = context.getSettings().reads().floorWaitNanos();
+        return context.getNanos() - arrivalNanos
+                < (context.getStore().isStateOnDevice() ? DEVICE_FLOOR_WAIT_FACTOR * waitNanos : waitNanos);
     }
 
     private void deferRequest(long queuedBytes, Runnable retry) {

@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class StorageMetrics {
     public final Counter readKeys;
     public final Counter refusedKeys;
+    public final Counter readQueueSeconds;
+    public final Counter degradations;
     public final Counter lookupKeys;
     public final Counter refusedLookupKeys;
     public final Counter scannedPages;
@@ -31,6 +33,8 @@ public final class StorageMetrics {
     public StorageMetrics(MeterRegistry registry) {
         readKeys = registry.counter("keylane.storage.read.keys");
         refusedKeys = registry.counter("keylane.storage.refused.keys");
+        readQueueSeconds = registry.counter("keylane.storage.read.queue.seconds");
+        degradations = registry.counter("keylane.storage.degradations");
         lookupKeys = registry.counter("keylane.storage.lookup.keys");
         refusedLookupKeys = registry.counter("keylane.storage.lookup.refused.keys");
         scannedPages = registry.counter("keylane.storage.scanned.pages");
