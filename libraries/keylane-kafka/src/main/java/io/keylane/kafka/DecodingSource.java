@@ -15,6 +15,7 @@ import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
         @Override
         public boolean isPaused(int partition) {
             return output.isPaused(partition);
+        }
+
+        @Override
+        public boolean holdCheckpoint(BooleanSupplier isConfirmed) {
+            return output.holdCheckpoint(isConfirmed);
         }
 
         @Override

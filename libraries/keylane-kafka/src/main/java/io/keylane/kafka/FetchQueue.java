@@ -6,6 +6,7 @@ import io.keylane.kafka.client.EndOffsetRequest;
 import io.keylane.kafka.client.FetchTarget;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordSpool;
+import io.keylane.kafka.client.ReleaseState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * waiting for them. A merging reader empties the queue at each poll and sets the size of each fetch, so nothing is fetched for it beyond the capacity.
  *
  * <p>Records that may be newer than a partition which the attempt does not read are never released. Before a boundary, the reader
- * stops at its offsets instead.
+ * stops at its offsets instead. A reader that can hold its checkpoint may take the newest records before their release.
  */
 final class FetchQueue implements FetchTarget {
     private static final int CAPACITY_BYTES = 8 << 20;
@@ -42,6 +44,8 @@ final class FetchQueue implements FetchTarget {
     private final Runnable wakeReader;
     private boolean hasUnflushedRecords;
     private boolean isClosed;
+    private boolean hasPassedCheck;
+    private volatile boolean permitsEarlyReads;
     private volatile int partitionCount;
     private volatile @Nullable RuntimeException failure;
 
@@ -105,6 +109,12 @@ final class FetchQueue implements FetchTarget {
 
     @Override
     public void addRecords(FetchedRecords records) {
+        // A failed hold costs a rollback. So a backlog, which gains nothing, waits, and so does the start after a
+        // rollback.
+        if (permitsEarlyReads && hasPassedCheck && records.isAtEnd() && !hasUnreadPartitions()) {
+            records.getReleaseState().deferCheck();
+            hasUnflushedRecords = true;
+        }
         queuedBytes.addAndGet(estimateBytes(records));
         getQueue(records.getPartition().partition()).entries.add(records);
     }
@@ -114,7 +124,8 @@ final class FetchQueue implements FetchTarget {
         observePartitionCount(checkedCount);
         if (checkedCount <= readPartitionCount
                 || alignment.getOffsetLimit(records.getPartition().partition()) < Long.MAX_VALUE) {
-            records.markReleased();
+            records.getReleaseState().markReleased();
+            hasPassedCheck = true;
             hasUnflushedRecords = true;
         }
     }
@@ -183,12 +194,35 @@ final class FetchQueue implements FetchTarget {
         return failure;
     }
 
+    /** The reader must then call {@link #pollRecords(PartitionQueue, Runnable, Predicate)}. */
+    void permitEarlyReads() {
+        permitsEarlyReads = true;
+    }
+
     /** Returns the next released records of {@code queue}, or null. {@code wakeFetcher} runs if the capacity was exhausted. */
     @Nullable
     FetchedRecords pollRecords(PartitionQueue queue, Runnable wakeFetcher) {
+        return pollRecords(queue, wakeFetcher, state -> false);
+    }
+
+    /** Also returns records whose check is deferred, if {@code tryHoldCheckpoint} accepts them. */
+    @Nullable
+    FetchedRecords pollRecords(PartitionQueue queue, Runnable wakeFetcher, Predicate<ReleaseState> tryHoldCheckpoint) {
         FetchedRecords records = queue.entries.peek();
-        if (records == null || !records.isReleased()) {
+        if (records == null) {
             return null;
+        }
+        ReleaseState state = records.getReleaseState();
+        if (!state.isReleased()) {
+            if (!state.isCheckDeferred() || hasUnreadPartitions()) {
+                return null;
+            }
+            if (!tryHoldCheckpoint.test(state)) {
+                permitsEarlyReads = false;
+                state.requireCheck();
+                wakeFetcher.run();
+                return null;
+            }
         }
         queue.entries.remove();
         if (queuedBytes.getAndAdd(-estimateBytes(records)) >= getCapacityBytes()) {

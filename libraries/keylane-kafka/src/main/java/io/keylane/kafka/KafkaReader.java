@@ -32,6 +32,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     /** A poll ends after this size of decoded records. The task checks its budgets only between polls. */
     static final long MAX_POLL_BYTES = 1 << 20;
 
+    private final String topicName;
     private final FetchQueue queue;
     private final Fetcher fetcher;
     private final Map<Integer, PartitionReader> readersByPartition = new HashMap<>();
@@ -47,6 +48,8 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
     KafkaReader(Fetcher.Topic topic, List<PartitionOffset> partitions, ReaderAlignment alignment, Runnable wakeUp) {
         queue = new FetchQueue(partitions, alignment, wakeUp);
+        queue.permitEarlyReads();
+        topicName = topic.name();
         for (PartitionOffset start : partitions) {
             var reader = new PartitionReader(
                     queue.getQueue(start.partition()), start, queue.getOffsetLimit(start.partition()));
@@ -144,10 +147,11 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
         @Nullable
         Response openResponse(SourceOutput<?> output) {
-            FetchedRecords records = response == null ? queue.pollRecords(partitionQueue, fetcher::wakeUp) : null;
+            FetchedRecords records =
+                    response == null && !partitionQueue.entries.isEmpty() ? pollResponse(output) : null;
             // Responses beyond the limit must not occupy the capacity of the other partitions.
             while (records != null && partitionQueue.isAtOffsetLimit) {
-                records = queue.pollRecords(partitionQueue, fetcher::wakeUp);
+                records = pollResponse(output);
             }
             if (records != null) {
                 response = new Response(records, idleCursors.isEmpty() ? new RecordCursor() : idleCursors.pop());
@@ -159,6 +163,13 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
                 }
             }
             return response;
+        }
+
+        private @Nullable FetchedRecords pollResponse(SourceOutput<?> output) {
+            return queue.pollRecords(
+                    partitionQueue,
+                    fetcher::wakeUp,
+                    state -> output.holdCheckpoint(new EarlyRead(topicName, state, queue, fetcher::wakeUp)));
         }
 
         /** Returns the number of emitted records. */

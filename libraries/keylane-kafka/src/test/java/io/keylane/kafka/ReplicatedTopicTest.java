@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -36,6 +37,10 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -439,6 +444,86 @@ class ReplicatedTopicTest {
             TestOutput.assertVisibleOutput(fast, current, fastSource, "a", "c");
             TestOutput.assertVisibleOutput(
                     slow, current, KafkaSource.builder(cluster, "slow").build(), "b");
+        }
+    }
+
+    @Test
+    void findsPartitionThatOnlyOneDelayedBrokerHasApplied() throws Exception {
+        String name = "applied-late";
+        try (var topic = new OpenTopic(name, List.of(1), Map.of())) {
+            topic.transferValue("a");
+            List<PartitionOffset> starts = topic.source.discoverPartitions();
+            first.setPartitionCount(name, 2);
+            first.getProxy().setResponseEditor(name, response -> hideAddition(response, name));
+            second.getProxy().setResponseEditor(name, response -> hideAddition(response, name));
+            third.getProxy().setRequestDelay(apiKey -> apiKey == ApiKeys.API_VERSIONS ? 0 : 700);
+            third.getProxy().setResponseEditor(name, response -> {
+                if (response instanceof MetadataResponse) {
+                    hideAddition(response, name);
+                }
+            });
+            KafkaCluster proxied = KafkaCluster.builder(first.getProxy().getAddress())
+                    .setProperty("client.id", name)
+                    .build();
+            var alignment = new AddedPartitionTest.ManualAlignment(List.of(1));
+
+            try (var reader = new TestReader(KafkaSource.builder(proxied, name).build(), starts, alignment)) {
+                reader.pollUntil(() -> alignment.hasAddedPartitions || !reader.records.isEmpty());
+                assertThat(reader.records).isEmpty();
+            }
+        } finally {
+            List.of(first, second, third).forEach(broker -> broker.getProxy().setResponseEditor(name, null));
+            third.getProxy().setRequestDelay(apiKey -> 0);
+        }
+    }
+
+    /** Answers as a broker that has fetched the addition of partition 1, but has not applied it. */
+    private static void hideAddition(AbstractResponse response, String topic) {
+        if (response instanceof ApiVersionsResponse versions) {
+            versions.data().setFinalizedFeaturesEpoch(0);
+        } else if (response instanceof MetadataResponse metadata
+                && metadata.data().topics().find(topic) != null) {
+            metadata.data().topics().find(topic).partitions().removeIf(partition -> partition.partitionIndex() == 1);
+        } else if (response instanceof ListOffsetsResponse offsets) {
+            offsets.topics().stream()
+                    .flatMap(result -> result.partitions().stream())
+                    .filter(partition -> partition.partitionIndex() == 1)
+                    .forEach(partition -> partition.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
+        }
+    }
+
+    @Test
+    void checksPartitionCountThroughControllerWithoutAskingAllBrokers() throws Exception {
+        String name = "checked-by-controller";
+        var probeCount = new AtomicInteger();
+        try (var topic = new OpenTopic(name, List.of(1), Map.of())) {
+            for (TestBroker broker : List.of(first, second, third)) {
+                broker.getProxy().setResponseEditor(name, response -> {
+                    if (response instanceof ListOffsetsResponse offsets
+                            && offsets.errorCounts().containsKey(Errors.UNKNOWN_TOPIC_OR_PARTITION)) {
+                        probeCount.incrementAndGet();
+                    }
+                });
+            }
+            KafkaCluster proxied = KafkaCluster.builder(first.getProxy().getAddress())
+                    .setProperty("client.id", name)
+                    .build();
+            KafkaSource source = KafkaSource.builder(proxied, name).build();
+
+            try (var reader = new TestReader(source, source.discoverPartitions())) {
+                // A slow controller makes the checks of one second ask all brokers.
+                for (int index = 0, unprobedCount = 0; unprobedCount < 5; index++) {
+                    assertThat(index)
+                            .as("records until 5 checks have asked no broker")
+                            .isLessThan(500);
+                    int formerCount = probeCount.get();
+                    topic.transferValue("value-" + index);
+                    reader.readThrough("value-" + index);
+                    unprobedCount += probeCount.get() == formerCount ? 1 : 0;
+                }
+            }
+        } finally {
+            List.of(first, second, third).forEach(broker -> broker.getProxy().setResponseEditor(name, null));
         }
     }
 

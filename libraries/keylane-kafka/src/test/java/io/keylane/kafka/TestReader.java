@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -34,6 +35,9 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     final List<Integer> endedPartitions = new ArrayList<>();
 
     final List<Integer> pausedPartitions = new ArrayList<>();
+
+    boolean acceptsHolds;
+    final List<BooleanSupplier> holds = new ArrayList<>();
 
     /** The output is full once {@code records} has this size. */
     int fullRecordCount = Integer.MAX_VALUE;
@@ -123,6 +127,20 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     @Override
     public boolean isPaused(int partition) {
         return pausedPartitions.contains(partition);
+    }
+
+    @Override
+    public boolean holdCheckpoint(BooleanSupplier isConfirmed) {
+        return acceptsHolds && holds.add(isConfirmed);
+    }
+
+    /** Acts as a task at the end of its epoch. */
+    void awaitHolds() throws InterruptedException {
+        for (holds.removeIf(BooleanSupplier::getAsBoolean);
+                !holds.isEmpty();
+                holds.removeIf(BooleanSupplier::getAsBoolean)) {
+            wakeUps.tryAcquire(100, TimeUnit.MILLISECONDS);
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.keylane.api.connector;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Presents the partitions of {@code reader} as those from {@code firstPartition} on. */
@@ -58,6 +59,11 @@ record RenumberedReader<T>(SourceReader<T> reader, int firstPartition) implement
         @Override
         public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
             output.rejectRecord(firstPartition + partition, offset, input, failure);
+        }
+
+        @Override
+        public boolean holdCheckpoint(BooleanSupplier isConfirmed) {
+            return output.holdCheckpoint(isConfirmed);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.keylane.api.connector;
 
+import java.util.function.BooleanSupplier;
+
 /** Receives the records of a source. */
 public interface SourceOutput<T> {
     /** Processes {@code record}. The partition's next offset becomes {@code offset + 1}. */
@@ -50,6 +52,17 @@ public interface SourceOutput<T> {
      * omit it from this poll. The task polls again when that changes.
      */
     default boolean isPaused(int partition) {
+        return false;
+    }
+
+    /**
+     * Keeps each checkpoint that covers later records from completing until {@code isConfirmed} holds, so that the reader can emit
+     * records before it knows that they are valid. The task asks at the end of its epoch, and then after each wake-up and every 100 ms.
+     * An exception of {@code isConfirmed} fails the task, which discards the records' effects.
+     *
+     * @return false if this output cannot hold a checkpoint, so that the reader must withhold the records instead
+     */
+    default boolean holdCheckpoint(BooleanSupplier isConfirmed) {
         return false;
     }
 

@@ -121,7 +121,7 @@ public final class BatchConsumer {
         }
         delayMillis =
                 Math.min(delayMillis, endOffsetRequests.pollRequests(nowMillis, getMinQueryIntervalMillis(nowMillis)));
-        client.pollConnections(delayMillis);
+        client.pollConnections(Math.min(delayMillis, growthMonitor.pollCheck(nowMillis)));
         for (Fetch fetch : List.copyOf(fetchesByNodeId.values())) {
             if (fetch.call.isDone()) {
                 fetchesByNodeId.remove(fetch.call.getNode().id());

@@ -17,7 +17,7 @@ public interface FetchTarget {
     @Nullable
     RecordSpool findSpool();
 
-    /** The target must not read {@code records} before their release. */
+    /** No checkpoint may cover {@code records} before their release. */
     void addRecords(FetchedRecords records);
 
     /** See {@link GrowthMonitor}. */

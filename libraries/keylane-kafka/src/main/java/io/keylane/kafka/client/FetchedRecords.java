@@ -24,7 +24,8 @@ public final class FetchedRecords {
     private final long startOffset;
     private final int byteCount;
     private final List<DefaultRecordBatch> batches = new ArrayList<>();
-    private volatile boolean isReleased;
+    private final ReleaseState releaseState = new ReleaseState();
+    private final boolean isAtEnd;
     private boolean isCopied;
     private long nextOffset;
     private long replicaId;
@@ -62,6 +63,7 @@ public final class FetchedRecords {
             nextOffset = Math.max(nextOffset, batch.nextOffset());
             lastLeaderEpoch = batch.partitionLeaderEpoch();
         }
+        isAtEnd = nextOffset >= data.lastStableOffset();
         // Queues count only byteCount, so a small slice must not keep a large response alive.
         if (FetchResponse.recordsOrFail(data) instanceof MemoryRecords slice
                 && slice.buffer().hasArray()
@@ -82,6 +84,7 @@ public final class FetchedRecords {
         this.nextOffset = nextOffset;
         this.lastLeaderEpoch = lastLeaderEpoch;
         byteCount = committedBatches.stream().mapToInt(RecordBatch::sizeInBytes).sum();
+        isAtEnd = false;
         batches.addAll(committedBatches);
         copyBatches();
     }
@@ -110,12 +113,13 @@ public final class FetchedRecords {
         replicaId = (long) leaderEpoch << Integer.SIZE | Integer.toUnsignedLong(followerId);
     }
 
-    public boolean isReleased() {
-        return isReleased;
+    public ReleaseState getReleaseState() {
+        return releaseState;
     }
 
-    public void markReleased() {
-        isReleased = true;
+    /** Returns whether the partition had no further committed record. */
+    public boolean isAtEnd() {
+        return isAtEnd;
     }
 
     public int getByteCount() {

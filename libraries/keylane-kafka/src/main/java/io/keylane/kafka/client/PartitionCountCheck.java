@@ -1,166 +1,168 @@
 package io.keylane.kafka.client;
 
+import io.keylane.kafka.client.PartitionProbe.Result;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.common.IsolationLevel;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DescribeQuorumResponse;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks whether the partition after the last known one exists, without blocking. Any broker tells that in its answer to {@code ListOffsets},
- * whose size, unlike that of metadata, is independent of the partition count.
- *
- * <p>A broker that has lost its controller knows no new partition. So the check needs the answers of all brokers that are not fenced, or a
- * later one of a broker that the active controller reports to have its whole metadata log.
+ * Asks whether the partition after the last known one exists, without blocking. A broker that has lost its controller knows no new
+ * partition. So the check needs either a {@link ControllerProbe}, or the answers of all brokers that are not fenced. It begins with the
+ * former, unless that has recently failed, and adds the other after a delay.
  */
 final class PartitionCountCheck {
-    /** After this time, a missing answer makes the check ask the controller. Failed calls are repeated at this interval. */
+    /** Failed calls are also repeated at this interval. */
     private static final long HEDGE_DELAY_MILLIS = 50;
 
-    /** This many answers suffice if the controller refuses its report. */
+    /** After a slower check, the next one reaches the controller through another broker. */
+    private static final long SLOW_CHECK_MILLIS = 20;
+
+    private static final long FAILURE_BACKOFF_MILLIS = 1000;
+    private static final long REFUSAL_BACKOFF_MILLIS = 600_000;
+
+    /** This many answers suffice after the delay, if the controller refuses its report. */
     private static final int FALLBACK_RESPONSE_COUNT = 2;
+
+    /** What the checks of one topic share. */
+    static final class History {
+        /** Probes would otherwise accumulate at a slow broker. */
+        private final Map<Integer, PartitionProbe> lastProbesByBrokerId = new HashMap<>();
+
+        private @Nullable Node forwardingBroker;
+        private long absentOffset = -1;
+        private long backoffEndMillis = Long.MIN_VALUE;
+    }
 
     private final BrokerClient client;
     private final TopicPartition partition;
-    private final Map<Integer, BrokerCall> callsByBrokerId = new HashMap<>();
-    private final Map<Integer, BrokerCall> quorumCallsByBrokerId = new HashMap<>();
-
-    /** Shared with earlier checks, whose calls would otherwise accumulate at a slow broker. */
-    private final Map<Integer, BrokerCall> lastCallsByBrokerId;
+    private final History history;
+    private final long startMillis;
+    private final Map<Integer, PartitionProbe> probesByBrokerId = new HashMap<>();
+    private final Map<Node, ControllerProbe> controllerProbes = new HashMap<>();
 
     /** The brokers that lack the partition, in the order of their answers. */
     private final Set<Integer> answeredIds = new LinkedHashSet<>();
 
-    /** Those of {@code answeredIds} that are asked again after the controller's report. */
-    private final Set<Integer> currentIds = new HashSet<>();
-
-    private long nextCallMillis = Long.MIN_VALUE;
-    private long nextQuorumMillis;
-    private boolean isQuorumRefused;
-    private boolean hasCurrentAnswer;
+    private final long hedgeMillis;
+    private long nextProbeMillis;
+    private long nextControllerMillis;
+    private boolean isControllerRefusing;
+    private boolean hasControllerAnswer;
     private boolean isPartitionFound;
 
-    PartitionCountCheck(
-            BrokerClient client,
-            TopicPartition partition,
-            Map<Integer, BrokerCall> lastCallsByBrokerId,
-            long nowMillis) {
-        this.lastCallsByBrokerId = lastCallsByBrokerId;
+    PartitionCountCheck(BrokerClient client, TopicPartition partition, History history, long nowMillis) {
         this.client = client;
         this.partition = partition;
+        this.history = history;
+        startMillis = nowMillis;
         ClusterView view = client.getView();
-        boolean hasSilentBroker =
-                view.responsiveBrokers().size() < view.brokers().size();
-        nextQuorumMillis = nowMillis + (hasSilentBroker ? 0 : HEDGE_DELAY_MILLIS);
+        List<Node> brokers = view.responsiveBrokers();
+        hedgeMillis = nowMillis + (brokers.size() < view.brokers().size() ? 0 : HEDGE_DELAY_MILLIS);
+        nextProbeMillis = nowMillis;
+        nextControllerMillis = hedgeMillis;
+        if (brokers.size() > 1 && nowMillis >= history.backoffEndMillis) {
+            Node former = history.forwardingBroker;
+            startControllerProbe(
+                    former != null && brokers.contains(former)
+                            ? former
+                            : brokers.get(ThreadLocalRandom.current().nextInt(brokers.size())),
+                    nowMillis);
+            nextProbeMillis = nextControllerMillis;
+        }
     }
 
     /** Starts calls and reads responses. Returns whether the result is final. */
     boolean pollCompletion(long nowMillis) {
-        callsByBrokerId.entrySet().removeIf(entry -> tryReadResponse(entry.getKey(), entry.getValue()));
-        quorumCallsByBrokerId.values().removeIf(this::tryReadQuorum);
+        probesByBrokerId.entrySet().removeIf(entry -> tryReadProbe(entry.getKey(), entry.getValue()));
+        controllerProbes.entrySet().removeIf(entry -> tryReadController(entry.getKey(), entry.getValue(), nowMillis));
         ClusterView view = client.getView();
-        if (isPartitionFound || hasCurrentAnswer || hasEnoughAnswers(view)) {
-            quorumCallsByBrokerId.values().forEach(call -> client.abandonCalls(call.getNode()));
+        if (isPartitionFound || hasControllerAnswer || hasEnoughAnswers(view, nowMillis)) {
+            if (!hasControllerAnswer && startMillis >= history.backoffEndMillis) {
+                history.forwardingBroker = null;
+                history.backoffEndMillis =
+                        nowMillis + (isControllerRefusing ? REFUSAL_BACKOFF_MILLIS : FAILURE_BACKOFF_MILLIS);
+            }
+            controllerProbes.values().forEach(ControllerProbe::abandonCalls);
             return true;
         }
-        if (nowMillis >= nextCallMillis) {
-            nextCallMillis = nowMillis + HEDGE_DELAY_MILLIS;
-            for (Node node : view.responsiveBrokers()) {
-                if (!answeredIds.contains(node.id()) || currentIds.contains(node.id())) {
-                    startCall(node);
-                }
-            }
+        if (nowMillis >= nextProbeMillis) {
+            nextProbeMillis = nowMillis + HEDGE_DELAY_MILLIS;
+            view.responsiveBrokers().stream()
+                    .filter(node -> !answeredIds.contains(node.id()))
+                    .forEach(this::startProbe);
         }
-        if (nowMillis >= nextQuorumMillis && !isQuorumRefused) {
-            startQuorumCall(view, nowMillis);
+        if (nowMillis >= nextControllerMillis && !isControllerRefusing) {
+            answeredIds.stream()
+                    .map(view.brokers()::get)
+                    .filter(node -> node != null && !controllerProbes.containsKey(node))
+                    .findFirst()
+                    .ifPresent(node -> startControllerProbe(node, nowMillis));
         }
         return false;
+    }
+
+    /** Returns the time until {@link #pollCompletion} must be called again without a response. */
+    long getDelayMillis(long nowMillis) {
+        return controllerProbes.values().stream().anyMatch(ControllerProbe::isWaitingForRetry)
+                ? ControllerProbe.RETRY_MILLIS
+                : Math.max(1, nextProbeMillis - nowMillis);
     }
 
     boolean isPartitionFound() {
         return isPartitionFound;
     }
 
-    private void startCall(Node node) {
-        BrokerCall lastCall = lastCallsByBrokerId.get(node.id());
-        if (lastCall == null || lastCall.isDone()) {
-            BrokerCall call = client.startCall(BrokerClient.toSecondConnection(node), createRequest());
-            callsByBrokerId.put(node.id(), call);
-            lastCallsByBrokerId.put(node.id(), call);
+    private void startProbe(Node node) {
+        PartitionProbe lastProbe = history.lastProbesByBrokerId.get(node.id());
+        if (lastProbe == null || lastProbe.isDone()) {
+            var probe = new PartitionProbe(client, BrokerClient.toSecondConnection(node), partition);
+            probesByBrokerId.put(node.id(), probe);
+            history.lastProbesByBrokerId.put(node.id(), probe);
         }
     }
 
-    private boolean hasEnoughAnswers(ClusterView view) {
+    private void startControllerProbe(Node node, long nowMillis) {
+        nextControllerMillis = nowMillis + HEDGE_DELAY_MILLIS;
+        controllerProbes.put(node, new ControllerProbe(client, node, partition, history.absentOffset));
+    }
+
+    private boolean hasEnoughAnswers(ClusterView view, long nowMillis) {
         int fallbackCount =
                 Math.min(FALLBACK_RESPONSE_COUNT, view.responsiveBrokers().size());
         return !answeredIds.isEmpty()
                 && (answeredIds.containsAll(view.brokers().keySet())
-                        || (isQuorumRefused && answeredIds.size() >= fallbackCount));
+                        || (isControllerRefusing && nowMillis >= hedgeMillis && answeredIds.size() >= fallbackCount));
     }
 
-    private void startQuorumCall(ClusterView view, long nowMillis) {
-        for (int brokerId : answeredIds) {
-            Node node = view.brokers().get(brokerId);
-            if (node != null && !quorumCallsByBrokerId.containsKey(brokerId)) {
-                nextQuorumMillis = nowMillis + HEDGE_DELAY_MILLIS;
-                quorumCallsByBrokerId.put(
-                        brokerId,
-                        client.startCall(BrokerClient.toForwardingConnection(node), MetadataQuorum.createRequest()));
-                return;
+    private boolean tryReadProbe(int brokerId, PartitionProbe probe) {
+        Result result = probe.getResult();
+        if (result == Result.ABSENT) {
+            answeredIds.add(brokerId);
+        }
+        isPartitionFound |= result == Result.FOUND;
+        return result != Result.PENDING;
+    }
+
+    private boolean tryReadController(Node node, ControllerProbe probe, long nowMillis) {
+        Result result = probe.pollResult(nowMillis);
+        if (result == Result.ABSENT) {
+            hasControllerAnswer = true;
+            history.absentOffset = Math.max(history.absentOffset, probe.getAbsentOffset());
+            history.forwardingBroker = nowMillis - startMillis < SLOW_CHECK_MILLIS ? node : null;
+            history.backoffEndMillis = Long.MIN_VALUE;
+        } else if (result == Result.FAILED) {
+            isControllerRefusing |= probe.isRefused();
+            if (answeredIds.isEmpty()) {
+                nextProbeMillis = nowMillis;
             }
         }
-    }
-
-    /** The controller itself refuses a client without Describe on the cluster, so that too shows a broker that has not lost it. */
-    private boolean tryReadQuorum(BrokerCall call) {
-        try {
-            DescribeQuorumResponse response = call.getResponse(DescribeQuorumResponse.class);
-            if (response != null) {
-                isQuorumRefused |= response.errorCounts().containsKey(Errors.CLUSTER_AUTHORIZATION_FAILED);
-                Set<Integer> reportedIds = MetadataQuorum.findCurrentBrokerIds(response.data());
-                if (currentIds.addAll(
-                        answeredIds.stream().filter(reportedIds::contains).toList())) {
-                    nextCallMillis = Long.MIN_VALUE;
-                }
-            }
-        } catch (UnsupportedVersionException exception) {
-            // A cluster with ZooKeeper has no quorum.
-            isQuorumRefused = true;
-        }
-        return call.isDone();
-    }
-
-    private ListOffsetsRequest.Builder createRequest() {
-        var query = new ListOffsetsPartition()
-                .setPartitionIndex(partition.partition())
-                .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
-        return ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
-                .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(Map.of(partition, query)));
-    }
-
-    private boolean tryReadResponse(int brokerId, BrokerCall call) {
-        ListOffsetsResponse response = call.getResponse(ListOffsetsResponse.class);
-        if (response != null) {
-            switch (Errors.forCode(response.topics().get(0).partitions().get(0).errorCode())) {
-                case UNKNOWN_TOPIC_OR_PARTITION -> {
-                    answeredIds.add(brokerId);
-                    hasCurrentAnswer |= currentIds.contains(brokerId);
-                }
-                case NONE, NOT_LEADER_OR_FOLLOWER, OFFSET_NOT_AVAILABLE, KAFKA_STORAGE_ERROR -> isPartitionFound = true;
-                case TOPIC_AUTHORIZATION_FAILED -> throw new TopicAuthorizationException(Set.of(partition.topic()));
-                default -> {}
-            }
-        }
-        return call.isDone();
+        isPartitionFound |= result == Result.FOUND;
+        return result != Result.PENDING;
     }
 }

@@ -74,6 +74,7 @@ public final class SourceDriver {
 
     private Epoch epoch;
 
+    private @Nullable CheckpointHolds holds;
     private @Nullable SourceInput currentInput;
     private int nextInputIndex;
     private long recordCount;
@@ -176,7 +177,19 @@ public final class SourceDriver {
                     .filter(state -> !state.start.hasEnded())
                     .map(SourcePartition::getNextOffset)
                     .toList();
-            SourceReader<Object> reader = input.operation.source().openReader(offsets, wakeUp);
+            CheckpointHolds inputHolds = input.backfillRate == 0 ? holds : null;
+            Runnable wakeUpTask = wakeUp;
+            if (inputHolds != null) {
+                input.tryHoldCheckpoint = isConfirmed -> {
+                    inputHolds.addHold(epoch.getNumber(), isConfirmed);
+                    return true;
+                };
+                wakeUpTask = () -> {
+                    inputHolds.handleWakeUp();
+                    wakeUp.run();
+                };
+            }
+            SourceReader<Object> reader = input.operation.source().openReader(offsets, wakeUpTask);
             input.reader = input.backfillRate == 0
                     ? reader
                     : new BackfillReader(
@@ -190,6 +203,11 @@ public final class SourceDriver {
                     () -> reader.getGeneration(start.partition()));
         }
         unreadInputs.forEach(input -> input.startPreview(loop, wakeUp));
+    }
+
+    /** Lets the readers that are opened later hold checkpoints. */
+    public void enableHolds(CheckpointHolds newHolds) {
+        holds = newHolds;
     }
 
     private boolean suspendUnreadableBackfill(SourceInput input) {
@@ -327,6 +345,9 @@ public final class SourceDriver {
         Map<String, TimeRanges> readTimes = new TreeMap<>();
         inputs.forEach(input -> input.addReadTimes(readTimes));
         epoch.setReadTimes(readTimes);
+        if (holds != null) {
+            holds.pollHolds(epoch.getNumber());
+        }
         epoch = nextEpoch;
     }
 

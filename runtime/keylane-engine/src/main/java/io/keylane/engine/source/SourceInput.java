@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ final class SourceInput implements SourceOutput<Object> {
     volatile @Nullable SourceReader<Object> reader;
 
     Predicate<SourcePartition> pauseCondition = partition -> false;
+
+    /** Implements {@link #holdCheckpoint}. */
+    Predicate<BooleanSupplier> tryHoldCheckpoint = isConfirmed -> false;
+
     final PollBudget pollBudget = new PollBudget();
 
     private final Output<Object> output;
@@ -139,6 +144,11 @@ final class SourceInput implements SourceOutput<Object> {
             }
         }
         return isPaused;
+    }
+
+    @Override
+    public boolean holdCheckpoint(BooleanSupplier isConfirmed) {
+        return tryHoldCheckpoint.test(isConfirmed);
     }
 
     @Override

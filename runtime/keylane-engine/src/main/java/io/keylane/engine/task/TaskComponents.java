@@ -123,7 +123,7 @@ final class TaskComponents {
         drainBudget.recordDrain(loop.getNanos());
         input.handleDrainedEpoch();
         outputEdge.handleDrainedEpoch(checkpoint.epoch());
-        listener.acknowledgeEpoch(checkpoint);
+        input.awaitConfirmation(checkpoint.epoch(), () -> listener.acknowledgeEpoch(checkpoint));
     }
 
     private final class ExecutorListener implements KeyedExecutor.Listener {

@@ -33,6 +33,7 @@ public final class InputLog<T> implements Source<T> {
     private boolean isReplaced;
     private boolean areEndOffsetsCurrent = true;
     private boolean checksFullOutput;
+    private BooleanSupplier nextHold;
     private long replayCount;
     private long responseCount = -1;
     private long[] frozenEndOffsets = {};
@@ -185,6 +186,11 @@ public final class InputLog<T> implements Source<T> {
                 .toArray();
     }
 
+    /** Makes the next poll hold its checkpoint until {@code isConfirmed} holds. */
+    public void holdCheckpoint(BooleanSupplier isConfirmed) {
+        nextHold = isConfirmed;
+    }
+
     public void resumeResponses() {
         frozenEndOffsets = new long[0];
         wakeReaders();
@@ -221,6 +227,9 @@ public final class InputLog<T> implements Source<T> {
 
         @Override
         public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
+            if (nextHold != null && output.holdCheckpoint(nextHold)) {
+                nextHold = null;
+            }
             int recordCount = 0;
             firstIndex++;
             reportedCount = frozenEndOffsets.length > 0 ? frozenEndOffsets.length : partitions.size();
