@@ -45,6 +45,7 @@ MUTATIONS = {
     "serve_uncommitted_sections": "a replica serves sections as soon as it has them",
     "serve_missing_section_as_empty": "a replica that has copied a snapshot answers that its sections are empty",
     "release_at_admitted_cursor": "sections are deleted once they are admitted, before that epoch is recorded",
+    "release_beyond_recorded_epoch": "an outbox after the recorded epoch is deleted once all lanes have applied its sections",
     "watermark_on_arrival": "a section's watermark counts before its records are admitted",
     "merge_only_last_depth": "only the last operator of a chain sorts its records",
     "timer_output_at_own_epoch": "a timer's output in a chain has its lane's epoch as its tick, instead of the frontier",
@@ -61,6 +62,7 @@ LATE_SEEDS = {
     "trust_restarted_replica": 874,
     "record_while_sealed": 1659,
     "finish_shard_move_unrecorded": 2024,
+    "release_beyond_recorded_epoch": 12287,
     "cut_admits_later_epoch": 288,
 }
 

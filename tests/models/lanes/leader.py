@@ -147,9 +147,13 @@ class Leader:
         cluster, recorded = self.cluster, [state.recorded for state in self.job.lanes]
         if self.mutation == "release_at_admitted_cursor":
             recorded = [next((writer.last for writer in cluster.writers[::-1] if writer.lane == epoch.lane), epoch) for epoch in recorded]
-        return [
+        numbers = [
             min(receiver.position.cursors[lane] for receiver in recorded if receiver.lane != lane or cluster.is_chained) for lane in range(len(recorded))
         ]
+        # The result of one lane's seal may have a cursor beyond the sender's recorded epoch, whose successors hold its commit records.
+        if self.mutation == "release_beyond_recorded_epoch":
+            return numbers
+        return [min(number, state.recorded.number) for number, state in zip(numbers, self.job.lanes)]
 
     def send_directive(self, node):
         cluster = self.cluster
