@@ -57,6 +57,25 @@ A `CheckpointId` names one content, and storage relies on that everywhere. A sep
 So a moved lane continues under the job's next attempt number, and fences are per shard. Each other lane adopts that number at its next epoch, after its staged epochs have committed. It stages nothing again,
 so its chain stays linear, and soon all shards have common commits again.
 
+## The model
+
+`tests/models/lanes/check.py` checks these decisions, with pulled sections, a lookup of each committed epoch, and chains with timers. It found no violation in 50,000 seeds, with 146,747 seals (29,157 of which adopted
+an epoch that no writer knew to be committed), 43,963 moves of lanes and 15,139 of shards, and 63,989 exports. It has a counterexample for each of 35 simplifications, two of them scripted.
+It does not model changes of the layout, replays, idle partitions, memory limits or `enrich`, and P5 only as far as each run must finish under the limits of open epochs and of the lead.
+
+What it showed about the design above:
+
+| Find | Rule |
+|---|---|
+| A delayed `TailRequest` replaced segments of the next attempt, in 11 of the first 3,000 seeds. Its fence, the sealed attempt plus one, equals that attempt. | A tail copy never replaces a later attempt's segments. |
+| The result of one lane's seal had a cursor beyond the sender's recorded epoch. The release then deleted the commit record that the sender's own seal needed. | The released epoch is at most the recorded one. |
+| A report that is recorded during a seal commits a `JOB_WIDE` epoch, and so frees later ones that the seal has dropped. | Nothing is recorded between a seal's entry and its result. |
+| A `JOB_WIDE` epoch may have read a writer that a move has replaced since. | It commits only if no lane is sealed or has moved after it. Otherwise all lanes restart. |
+| In a chain, a timer's output with its lane's own epoch as its tick sorts after outputs of records that the lane runs later. | Timers fire while the frontier advances, and their output sorts last within the frontier's tick. A cut takes one epoch without input per depth. |
+
+Wrong guesses: the cap of the released epoch seemed redundant, because 4,000 seeds passed without it; seed 12,287 did not. A seal that asks only one replica set of a joint move seemed unsafe, but has no counterexample,
+since the model's writers reach a learner only once the move is joint. The product's learners get segments earlier, so it asks both sets.
+
 ## Messages and formats
 
 | Name | Change |
