@@ -14,6 +14,7 @@ import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.seal.FenceConfirmation;
 import io.keylane.storage.seal.SealServer;
 import java.util.List;
+import io.keylane.storage.section.SectionServer;
 
 /** Connects the parts that serve one job. Thread ownership: the main loop. */
 final class HostedJob {
@@ -24,6 +25,7 @@ final class HostedJob {
     /** Has its own queue, budget and readers, so that the backlog of another job delays no read of this one. */
     final ReadService reads;
 
+    final SectionServer sections;
     final JobRepair repair;
     final JobPurges purges;
     final SealServer seals;
@@ -37,6 +39,7 @@ final class HostedJob {
         this.trimmer = new LogTrimmer(context, replica);
         this.stager = new SegmentStager(context, replica, trimmer);
         this.reads = new ReadService(context);
+        this.sections = new SectionServer(context, replica);
         this.repair = new JobRepair(context, replica, control, stager, trimmer, throttles);
 
         this.purges = new JobPurges(context, replica, control, trimmer);
@@ -48,6 +51,7 @@ final class HostedJob {
     /** All that a deleted job still does. */
     void releaseResources() {
         reads.endReaders();
+        sections.releaseUnusedCache();
         repair.expireLogRequests();
         repair.closeExpiredSnapshots();
     }
@@ -62,5 +66,6 @@ final class HostedJob {
         if (control.hasPlacement()) {
             confirmation.sendRequestsIfDue();
         }
+        sections.releaseUnusedCache();
     }
 }

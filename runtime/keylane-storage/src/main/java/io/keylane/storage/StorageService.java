@@ -22,6 +22,7 @@ import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
+import io.keylane.protocol.message.StorageMessage.SectionRequest;
 import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.storage.lookup.LookupService;
@@ -96,6 +97,8 @@ final class StorageService {
             job.reads.handleScan(senderName, job.availability, scan);
         } else if (request instanceof OutboxRequest outbox) {
             job.reads.handleOutboxRequest(senderName, job.replica, outbox);
+        } else if (request instanceof SectionRequest sections) {
+            job.sections.handleRequest(senderName, sections);
         }
         return true;
     }

@@ -18,14 +18,17 @@ class ElasticPlantedBugTest {
                 createCase(
                         "log no record",
                         "P[124]",
-                        new Mutation("engine.worker.TaskEventRelay", "addChunks(ownedChunks,", "addChunks(List.of(),")),
+                        new Mutation(
+                                "engine.exchange.ExchangeSection",
+                                "chunk : element.chunks()",
+                                "chunk : List.<RecordChunk>of()")),
                 createCase(
                         "log only the records that leave with the barrier",
                         "P[124]",
                         new Mutation(
-                                "engine.worker.TaskEventRelay",
-                                "addChunks(ownedChunks,",
-                                "addChunks(closesEpoch ? ownedChunks : List.of(),")),
+                                "engine.exchange.ExchangeSection",
+                                "chunk : element.chunks()",
+                                "chunk : element.closesEpoch() ? element.chunks() : List.<RecordChunk>of()")),
                 createCase(
                         "admit records on arrival",
                         "P[124]",

@@ -21,6 +21,11 @@ class ElasticSimulationTest {
     }
 
     @Test
+    void keepsPromisesWithPulledSections() {
+        Seeds.runSeeds(SEED_COUNT / 2, RandomRun::runPulledSeed);
+    }
+
+    @Test
     void returnsExactLookupsUnderRandomFaults() {
         Seeds.runSeeds(SEED_COUNT / 5, RandomRun::runExactLookupSeed);
     }

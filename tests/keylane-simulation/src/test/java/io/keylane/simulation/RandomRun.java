@@ -60,6 +60,7 @@ public final class RandomRun {
         /** Replaces the mode of {@link #ELASTIC_CHECKPOINTS}. */
         AUTO_MODE,
         LOCAL_RECOVERY,
+        PULLED_SECTIONS,
         /** Map ranges, search rounds before an erasure and, in some elastic runs, a replay by a tool. */
         EXTENDED_OPERATIONS
     }
@@ -91,6 +92,15 @@ public final class RandomRun {
     /** Runs with elastic checkpoints and workers that often stall. */
     public static TestCluster runElasticSeed(long seed) {
         return runCluster(seed, selectOptions(seed % 8, Option.ELASTIC_CHECKPOINTS));
+    }
+
+    /** Like {@link #runElasticSeed}, with lanes that pull their sections. Every third seed has {@link Option#EXTENDED_OPERATIONS}. */
+    public static TestCluster runPulledSeed(long seed) {
+        Set<Option> options = selectOptions(seed % 8, Option.ELASTIC_CHECKPOINTS, Option.PULLED_SECTIONS);
+        if (seed % 3 == 0) {
+            options.add(Option.EXTENDED_OPERATIONS);
+        }
+        return runCluster(seed, options);
     }
 
     /** Like {@link #runElasticSeed}, with local recovery, further losses of workers and {@link Option#EXTENDED_OPERATIONS}. */
@@ -181,6 +191,9 @@ public final class RandomRun {
                 isElastic ? createElasticConfiguration(random) : ClusterConfiguration.createRandom(random);
         if (options.contains(Option.AUTO_MODE)) {
             configuration = configuration.withCheckpointMode(CheckpointMode.AUTO);
+        }
+        if (options.contains(Option.PULLED_SECTIONS)) {
+            configuration = configuration.withPulledSections();
         }
         if (isExtended) {
             configuration = configuration.withProgram(configuration.program().withMapRanges());

@@ -29,7 +29,11 @@ final class CommitWait {
     }
 
     /** Returns the highest age of an uncommitted record, or 0 before the first barrier. */
-    long getNanos() {
-        return barriers.isEmpty() ? 0 : loop.getNanos() - barriers.getFirst().nanos();
+    long getNanos(long nowNanos) {
+        return barriers.isEmpty()
+                ? 0
+                : Math.min(
+                        StallMeter.MAX_STALL_NANOS,
+                        nowNanos - barriers.getFirst().nanos());
     }
 }

@@ -12,6 +12,8 @@ import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.Transport;
+import io.keylane.stateclient.ClientContext;
+import io.keylane.stateclient.SectionReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * local tasks -> sendAligner -> PeerBuffer per worker -> PeerStream -> ExchangeInbox -> TaskDelivery -> local tasks
  * </pre>
  *
+ * An elastic lane also stores each element in a section. If the lanes pull those, a {@link SectionStream} is at each end of the {@link PeerStream}.
  * The local worker's buffer needs no stream. Chunks and barriers never wait for credit, so a closed epoch always arrives.
  *
  * <p>Thread ownership: the main loop.
@@ -66,6 +69,12 @@ public final class Exchange implements ReplayTarget {
 
     /** Null if all epochs are aligned. */
     private final @Nullable ExchangeInbox inbox;
+
+    /** Null if all epochs are aligned, or there is no other lane. */
+    private final @Nullable SectionWriter sections;
+
+    /** Null if all records travel in frames. */
+    private final @Nullable SectionPulls pulls;
 
     private long sentEpochBytes;
 
@@ -116,7 +125,7 @@ public final class Exchange implements ReplayTarget {
                 outputCreditBytes,
                 capacityBytes,
                 maxInitialRecordCount,
-                commitWait::getNanos,
+                this::computeRemoteWaitNanos,
                 peerIndex -> flushInBatch(buffers.get(peerIndex)));
         if (exchangeIndex > 0) {
             assignment.partitions().stream()
@@ -131,11 +140,41 @@ public final class Exchange implements ReplayTarget {
         if (inbox != null && assignment.isContinuation()) {
             inbox.inheritCursors(Objects.requireNonNull(assignment.parentVector()));
         }
+        sections = inbox != null && locations.getWorkerCount() > 1
+                ? new SectionWriter(locations.getWorkerCount(), workerIndex)
+                : null;
+        // A moved lane gets its records from the elements that its senders retain.
+        if (inbox != null
+                && locations.getWorkerCount() > settings.maxPushingLaneCount()
+                && assignment.lanes() == null) {
+            inbox.expectNoFrames();
+            pulls = new SectionPulls(
+                    loop,
+                    assignment,
+                    workerIndex,
+                    inbox,
+                    this::getStream,
+                    (element, index) -> receiveElement(index, element));
+        } else {
+            pulls = null;
+        }
         lastBarrierEpochs = new long[locations.getWorkerCount()];
         Arrays.fill(lastBarrierEpochs, firstEpoch - 1);
         for (int peerIndex = 0; peerIndex < locations.getWorkerCount(); peerIndex++) {
             addPeer(assignment, peerIndex, flowCount);
         }
+    }
+
+    /** Returns null unless the lanes pull their sections. */
+    public @Nullable SectionReader createSectionReader(ClientContext context, ControlMessage.Assignment assignment) {
+        return pulls == null
+                ? null
+                : new SectionReader(
+                        context,
+                        assignment.placement(),
+                        workerIndex,
+                        locations.findFirstShards(assignment.keyGroupOwners()),
+                        pulls);
     }
 
     /** Makes this exchange carry the token. Each peer gets a frame at once, because its sources wait for one. */
@@ -148,6 +187,18 @@ public final class Exchange implements ReplayTarget {
     public void emitOutput(
             int localIndex, long epoch, List<RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch) {
         sendAligner.addInput(localIndex, epoch, chunks, watermark, idleLimit, closesEpoch);
+    }
+
+    /** Accepts the effect counts of a local task, before its barrier of {@code epoch}. */
+    public void addEffectCounts(long epoch, byte[] counts) {
+        Objects.requireNonNull(sections).addEffectCounts(epoch, counts);
+    }
+
+    /** Sets whether a local source has a backlog. */
+    public void setBacklog(boolean hasBacklog) {
+        if (pulls != null) {
+            pulls.getWaits().setBacklog(hasBacklog);
+        }
     }
 
     /** Records that a local task has finished further {@link PendingBytes} from one worker. */
@@ -197,6 +248,9 @@ public final class Exchange implements ReplayTarget {
 
     /** Makes the open epochs up to {@code epoch} wait for the barriers of all workers. */
     public void alignEpochs(long epoch) {
+        if (pulls != null) {
+            pulls.alignEpochs(epoch);
+        }
         if (inbox != null) {
             inbox.alignEpochs(epoch);
         }
@@ -208,6 +262,9 @@ public final class Exchange implements ReplayTarget {
             commitWait.recordCommit(getCommittedEpoch.applyAsLong(workerIndex));
             inbox.raiseCommittedEpochs(getCommittedEpoch);
         }
+        if (pulls != null) {
+            pulls.recordCommit(getCommittedEpoch.applyAsLong(workerIndex));
+        }
     }
 
     /** The lane has committed {@code epoch} by its quorum. Its next frames announce that. */
@@ -218,7 +275,8 @@ public final class Exchange implements ReplayTarget {
 
     /** Removes and returns the oldest closed epoch. */
     public ClosedEpoch takeClosedEpoch() {
-        return inbox == null ? ClosedEpoch.ALIGNED : inbox.takeClosedEpoch();
+        ClosedEpoch closed = inbox == null ? ClosedEpoch.ALIGNED : inbox.takeClosedEpoch();
+        return sections == null ? closed : closed.withSections(sections.takeSections());
     }
 
     /**
@@ -328,7 +386,14 @@ public final class Exchange implements ReplayTarget {
                 peerIndex,
                 () -> inbox == null ? 0 : inbox.getCommittedCursor(peerIndex),
                 () -> laneCommitEpoch,
-                element -> receiveElement(peerIndex, element));
+                element -> receiveFrame(peerIndex, element));
+    }
+
+    private long computeRemoteWaitNanos(int peerIndex, long nowNanos) {
+        long commitWaitNanos = commitWait.getNanos(nowNanos);
+        return pulls == null
+                ? commitWaitNanos
+                : Math.max(commitWaitNanos, pulls.getWaits().getWaitNanos(peerIndex, nowNanos));
     }
 
     private PeerStream getStream(int peerIndex) {
@@ -343,10 +408,10 @@ public final class Exchange implements ReplayTarget {
 
     private void addPeer(ControlMessage.Assignment assignment, int peerIndex, int flowCount) {
 
-        Consumer<StreamElement> destination = element -> receiveElement(peerIndex, element);
+        Consumer<StreamElement> destination = element -> receiveFrame(peerIndex, element);
         if (peerIndex != workerIndex) {
             streamsByWorkerIndex.put(peerIndex, createStream(assignment, peerIndex));
-            destination = element -> getStream(peerIndex).sendElement(element);
+            destination = element -> sendElement(peerIndex, element);
         }
         buffers.add(new PeerBuffer(
                 flowCount * locations.getTasks(peerIndex).length,
@@ -355,10 +420,30 @@ public final class Exchange implements ReplayTarget {
                 destination));
     }
 
-    private void receiveElement(int senderIndex, StreamElement element) {
+    private void sendElement(int peerIndex, StreamElement element) {
+        if (sections != null) {
+            sections.addElement(peerIndex, element);
+        }
+        if (pulls == null) {
+            getStream(peerIndex).sendElement(element);
+        } else {
+            pulls.getStream(peerIndex).sendElement(element);
+        }
+    }
+
+    private void receiveFrame(int senderIndex, StreamElement element) {
+        // A section has no token, so that of a duplicate frame counts too.
         if (ring != null && (element.token() != null || ring.isLimiting())) {
             ring.receiveToken(senderIndex, element.token());
         }
+        if (pulls == null || senderIndex == workerIndex) {
+            receiveElement(senderIndex, element);
+        } else {
+            pulls.getStream(senderIndex).receiveFrame(element);
+        }
+    }
+
+    private void receiveElement(int senderIndex, StreamElement element) {
         if (element.closesEpoch()) {
             recordBarrier(senderIndex, element.epoch());
         }
@@ -371,7 +456,7 @@ public final class Exchange implements ReplayTarget {
         }
         // The token separates large records by epoch.
         if (senderIndex == workerIndex && ring != null && ring.isLimiting()) {
-            inbox.alignEpochs(element.epoch());
+            alignEpochs(element.epoch());
         }
         List<StreamElement> deferred = deferredElements.get(senderIndex);
         if (deferred == null) {
@@ -455,6 +540,18 @@ public final class Exchange implements ReplayTarget {
             onBarrier.run();
             flushBuffers(true);
             sentEpochBytes = 0;
+            if (sections != null && inbox != null && !isClosed) {
+                sections.closeEpoch(
+                        epoch,
+                        index -> inbox.createReceipt(index, getStream(index).getReceivedFrameCount()));
+            }
+            if (pulls != null) {
+                pulls.recordBarrier(epoch);
+                if (!pulls.isPushed(epoch)) {
+                    // No task waits for another lane's barrier, so none is late.
+                    streamsByWorkerIndex.keySet().forEach(peerIndex -> recordBarrier(peerIndex, epoch));
+                }
+            }
         }
     }
 }

@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,6 +24,11 @@ import java.util.stream.Stream;
  * <p>Thread ownership: the main loop.
  */
 final class ExchangeCredit {
+    /** How long the records for another worker wait for something other than its tasks. */
+    interface RemoteWait {
+        long getNanos(int peerIndex, long nowNanos);
+    }
+
     /** The usable buffers grow with time, so exhausted credit is computed again at this interval. */
     private static final long RETRY_NANOS = 20_000_000;
 
@@ -33,8 +37,9 @@ final class ExchangeCredit {
     private final EventLoop loop;
     private final TaskLocations locations;
     private final List<? extends ExchangeReceiver> localTasks;
+    private final int workerIndex;
     private final int localTaskCount;
-    private final LongSupplier getCommitWaitNanos;
+    private final RemoteWait remoteWait;
     private final IntConsumer onGrantDue;
 
     /** By flow, and within it by local index. */
@@ -50,13 +55,14 @@ final class ExchangeCredit {
     /** What each local task was last told, in the order of {@code windows}. */
     private final long[] usableBufferBytes;
 
+    /** By worker, the wait for which its buffers may be used in addition to {@code stallNanos}. */
+    private final long[] remoteWaitNanos;
+
     private long stallNanos;
-    private long commitWaitNanos;
     private boolean isRetryScheduled;
     private boolean isClosed;
 
     /**
-     * @param getCommitWaitNanos returns how long other workers hold this worker's records until they are committed
      * @param onGrantDue receives the index of a worker that needs a frame with {@link #announceGrants} before the next barrier
      */
     ExchangeCredit(
@@ -68,12 +74,13 @@ final class ExchangeCredit {
             long outputCreditBytes,
             long capacityBytes,
             long maxInitialRecordCount,
-            LongSupplier getCommitWaitNanos,
+            RemoteWait remoteWait,
             IntConsumer onGrantDue) {
         this.loop = loop;
         this.locations = locations;
         this.localTasks = localTasks;
-        this.getCommitWaitNanos = getCommitWaitNanos;
+        this.remoteWait = remoteWait;
+        this.workerIndex = workerIndex;
         this.localTaskCount = localTasks.size();
         this.onGrantDue = onGrantDue;
         int workerCount = locations.getWorkerCount();
@@ -81,6 +88,7 @@ final class ExchangeCredit {
         windows = Stream.generate(() -> new InputWindows(workerCount, initialBytes))
                 .limit((long) flowCount * localTaskCount)
                 .toList();
+        remoteWaitNanos = new long[workerCount];
         usableBufferBytes = new long[windows.size()];
         buffers = new InputBuffers(windows, capacityBytes, loop.getNanos());
         stalls = new StallMeter(workerCount, workerIndex, loop.getNanos());
@@ -90,7 +98,7 @@ final class ExchangeCredit {
                         locations.getTaskCount(),
                         initialBytes / workerCount,
                         outputCreditBytes,
-                        task -> stallNanos + (locations.getWorkerIndex(task) == workerIndex ? 0 : commitWaitNanos),
+                        task -> stallNanos + remoteWaitNanos[locations.getWorkerIndex(task)],
                         (localIndex, byteCount) -> localTasks.get(localIndex).grantOutputCredit(flowIndex, byteCount)))
                 .toList();
         adjustCredits();
@@ -203,8 +211,11 @@ final class ExchangeCredit {
     }
 
     void adjustCredits() {
-        stallNanos = stalls.computeStallNanos(loop.getNanos());
-        commitWaitNanos = Math.min(StallMeter.MAX_STALL_NANOS, getCommitWaitNanos.getAsLong());
+        long nowNanos = loop.getNanos();
+        stallNanos = stalls.computeStallNanos(nowNanos);
+        for (int index = 0; index < remoteWaitNanos.length; index++) {
+            remoteWaitNanos[index] = index == workerIndex ? 0 : remoteWait.getNanos(index, nowNanos);
+        }
         updateUsableBuffers();
         for (OutputCredits credits : creditsByFlow) {
             if (!credits.adjustCredits() && !isRetryScheduled) {

@@ -61,6 +61,7 @@ final class ExchangeInbox {
     private final ArrayDeque<WorkerEpoch> closedEpochs = new ArrayDeque<>();
 
     private long alignedEpoch;
+    private boolean awaitsCommittedFrames = true;
 
     /** Whether a committed epoch waits for the limit of a task. */
     private boolean isAtLimit;
@@ -94,6 +95,20 @@ final class ExchangeInbox {
         return first == null || first.epoch() > senders.get(workerIndex).committedEpoch
                 ? 0
                 : first.getCursor(senderIndex);
+    }
+
+    long getCommittedEpoch(int senderIndex) {
+        return senders.get(senderIndex).committedEpoch;
+    }
+
+    ExchangeSection.Receipt createReceipt(int senderIndex, long frameCount) {
+        Sender sender = senders.get(senderIndex);
+        return new ExchangeSection.Receipt(frameCount, sender.receivedEpoch, sender.cursor);
+    }
+
+    /** Lets an unaligned epoch close without the committed epochs that have not arrived, because the lane pulls them. */
+    void expectNoFrames() {
+        awaitsCommittedFrames = false;
     }
 
     /** Returns the sender's last epoch that is committed and has arrived whole. */
@@ -192,15 +207,25 @@ final class ExchangeInbox {
      * waiting for them costs nothing, unless the link is broken. The delayed checkpoint then shows that to the coordinators.
      */
     int findAwaitedSender() {
-        long openEpoch = delivery.getOpenEpoch();
         for (int index = 0; index < senders.size(); index++) {
-            Sender sender = senders.get(index);
-            if (sender.receivedEpoch
-                    < (openEpoch <= alignedEpoch ? openEpoch : Math.min(openEpoch, sender.committedEpoch))) {
+            if (isAwaited(senders.get(index))) {
                 return index;
             }
         }
         return -1;
+    }
+
+    /** Returns whether the local sources have closed the open epoch, and it waits for the sender. */
+    boolean isBarrierWaitingFor(int senderIndex) {
+        return senders.get(workerIndex).receivedEpoch >= delivery.getOpenEpoch() && isAwaited(senders.get(senderIndex));
+    }
+
+    private boolean isAwaited(Sender sender) {
+        long openEpoch = delivery.getOpenEpoch();
+        if (openEpoch <= alignedEpoch) {
+            return sender.receivedEpoch < openEpoch;
+        }
+        return awaitsCommittedFrames && sender.receivedEpoch < Math.min(openEpoch, sender.committedEpoch);
     }
 
     private void closeEpochs() {

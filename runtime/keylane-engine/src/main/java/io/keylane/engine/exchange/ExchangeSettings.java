@@ -7,8 +7,19 @@ import java.time.Duration;
  *
  * @param flushBytes the size at which the chunks for one worker leave with the node's next batch
  * @param flushDelayNanos the longest time for which chunks and watermarks wait for a barrier
+ * @param maxPushingLaneCount with more lanes, each pulls its remote records from storage; see journal/lane-sections.md
  */
-public record ExchangeSettings(int flushBytes, long flushDelayNanos) {
+public record ExchangeSettings(int flushBytes, long flushDelayNanos, int maxPushingLaneCount) {
+    private static final int MAX_PUSHING_LANE_COUNT = Integer.MAX_VALUE;
+
     public static final ExchangeSettings DEFAULT =
             new ExchangeSettings(32 << 10, Duration.ofMillis(120).toNanos());
+
+    public ExchangeSettings(int flushBytes, long flushDelayNanos) {
+        this(flushBytes, flushDelayNanos, MAX_PUSHING_LANE_COUNT);
+    }
+
+    public ExchangeSettings withMaxPushingLaneCount(int laneCount) {
+        return new ExchangeSettings(flushBytes, flushDelayNanos, laneCount);
+    }
 }

@@ -80,6 +80,17 @@ final class PeerStream {
                 .toList();
     }
 
+    long getReceivedFrameCount() {
+        return receivedFrameCount;
+    }
+
+    /** The peer has received the first {@code frameCount} frames. */
+    void confirmFrames(long frameCount) {
+        while (!unconfirmedFrames.isEmpty() && unconfirmedFrames.getFirst().sequenceNumber() < frameCount) {
+            unconfirmedFrames.removeFirst();
+        }
+    }
+
     void handleFrame(ExchangeMessage.Frame frame) {
         if (frame.sender().attempt() != sender.attempt() || frame.receiverIndex() != sender.workerIndex()) {
             return;
@@ -88,10 +99,7 @@ final class PeerStream {
         while (!uncommittedElements.isEmpty() && uncommittedElements.getFirst().epoch() <= cursor) {
             uncommittedElements.removeFirst();
         }
-        while (!unconfirmedFrames.isEmpty()
-                && unconfirmedFrames.getFirst().sequenceNumber() < frame.receivedFrameCount()) {
-            unconfirmedFrames.removeFirst();
-        }
+        confirmFrames(frame.receivedFrameCount());
         if (frame.sequenceNumber() == receivedFrameCount) {
             receivedFrameCount++;
             receiver.accept(frame.element());

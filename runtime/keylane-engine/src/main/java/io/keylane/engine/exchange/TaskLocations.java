@@ -43,6 +43,17 @@ public final class TaskLocations {
         return workerIndexes[task];
     }
 
+    /** Returns the first shard of each worker: the lowest one of its first task. */
+    int[] findFirstShards(int[] keyGroupOwners) {
+        int[] firstShards = new int[workers.size()];
+        for (int shard = keyGroupOwners.length - 1; shard >= 0; shard--) {
+            if (getLocalIndex(keyGroupOwners[shard]) == 0) {
+                firstShards[getWorkerIndex(keyGroupOwners[shard])] = shard;
+            }
+        }
+        return firstShards;
+    }
+
     int getLocalIndex(int task) {
         return localIndexes[task];
     }

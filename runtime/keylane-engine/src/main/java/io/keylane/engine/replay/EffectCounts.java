@@ -11,11 +11,11 @@ import io.keylane.api.serialization.ByteWriter;
  * repeated: encoded partition, first offset, last offset minus first offset, effect count (variable-width numbers)
  * </pre>
  *
- * Each range has the consecutive records with one count. Records with one effect are in none.
+ * Each range has the consecutive records with one count. Records with one effect are in none. The counts of a lane are those of its tasks, concatenated.
  *
  * <p>Thread ownership: the task's loop.
  */
-final class EffectCounts {
+public final class EffectCounts {
     private final ByteWriter writer = new ByteWriter(0);
 
     private int recordPartition;
@@ -28,7 +28,7 @@ final class EffectCounts {
     private long rangeEffectCount;
 
     /** The effects of one record are consecutive, and the offsets of a partition increase. */
-    void addEffect(int encodedPartition, long offset) {
+    public void addEffect(int encodedPartition, long offset) {
         if (encodedPartition != recordPartition || offset != recordOffset) {
             finishRecord();
             recordPartition = encodedPartition;
@@ -38,7 +38,7 @@ final class EffectCounts {
     }
 
     /** Returns the encoded counts, and starts the next epoch. */
-    byte[] takeCounts() {
+    public byte[] takeCounts() {
         finishRecord();
         finishRange();
         byte[] counts = writer.toByteArray();

@@ -1,27 +1,25 @@
 package io.keylane.engine.replay;
 
 import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.exchange.TaskLocations;
+import io.keylane.engine.epoch.OutboxCodec;
+import io.keylane.engine.exchange.ExchangeSection;
+import io.keylane.protocol.format.LaneSections;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
-import java.util.ArrayDeque;
+import io.keylane.protocol.message.StorageMessage.Outbox;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the chunks that one task sends to other workers, for the outbox of their epoch.
+ * Decodes the records that one outbox has for other lanes. They are in {@link LaneSections}, or up to release 0.5.0 in a log per task:
  *
  * <pre>
  * repeated: receiving worker, flow, length of the records (variable-width numbers), records
  * </pre>
  *
- * A log that has a chunk ends with its {@link EffectCounts}, in place of the records of an entry that names the sender as its receiver. A log
- * of release 0.4.0 has no such entry.
- *
- * <p>Thread ownership: the task's loop.
+ * Both have the {@link EffectCounts} in place of the records for the sender itself. A log of release 0.4.0 has none.
  */
-public final class ExchangeLog {
+final class ExchangeLog {
     record LoggedChunk(int receiverIndex, int flowIndex, byte[] records) {}
 
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
@@ -31,51 +29,26 @@ public final class ExchangeLog {
         }
     }
 
-    private final TaskLocations locations;
-    private final int workerIndex;
-    private final ArrayDeque<byte[]> closedEpochs = new ArrayDeque<>();
-    private final EffectCounts effectCounts = new EffectCounts();
-    private ByteWriter writer = new ByteWriter(0);
+    private ExchangeLog() {}
 
-    public ExchangeLog(TaskLocations locations, int workerIndex) {
-        this.locations = locations;
-        this.workerIndex = workerIndex;
-    }
-
-    /** Counts an effect of a source record in the open epoch, on any worker. */
-    public void countEffect(int encodedPartition, long offset) {
-        effectCounts.addEffect(encodedPartition, offset);
-    }
-
-    public void addChunks(List<RecordChunk> chunks, boolean closesEpoch) {
-        for (RecordChunk chunk : chunks) {
-            int receiverIndex = locations.getWorkerIndex(chunk.task());
-            if (receiverIndex != workerIndex) {
-                writeEntry(receiverIndex, chunk.flowIndex(), chunk.records());
+    static LoggedEpoch readEpoch(Outbox outbox, int senderIndex) {
+        List<byte[]> sections = LaneSections.readSections(outbox.bytes());
+        if (sections.isEmpty()) {
+            return readTaskLog(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
+        }
+        List<LoggedChunk> chunks = new ArrayList<>();
+        for (int receiverIndex = 0; receiverIndex < sections.size(); receiverIndex++) {
+            if (receiverIndex != senderIndex) {
+                ExchangeSection section = ExchangeSection.decodeSection(sections.get(receiverIndex), outbox.epoch());
+                for (RecordChunk chunk : section.element().chunks()) {
+                    chunks.add(new LoggedChunk(receiverIndex, chunk.flowIndex(), chunk.records()));
+                }
             }
         }
-        if (closesEpoch) {
-            byte[] counts = effectCounts.takeCounts();
-            if (writer.getSize() > 0) {
-                writeEntry(workerIndex, 0, counts);
-            }
-            closedEpochs.addLast(writer.toByteArray());
-            writer = new ByteWriter(writer.getSize());
-        }
+        return new LoggedEpoch(chunks, LaneSections.extractPayload(sections.get(senderIndex)));
     }
 
-    private void writeEntry(int receiverIndex, int flowIndex, byte[] bytes) {
-        writer.writeVarLong(receiverIndex);
-        writer.writeVarLong(flowIndex);
-        writer.writeSizedBytes(bytes, 0, bytes.length);
-    }
-
-    /** Removes and returns the log of the oldest closed epoch. */
-    public byte[] takeEpoch() {
-        return closedEpochs.removeFirst();
-    }
-
-    static LoggedEpoch readEpoch(byte[] log, int senderIndex) {
+    private static LoggedEpoch readTaskLog(byte[] log, int senderIndex) {
         List<LoggedChunk> chunks = new ArrayList<>();
         byte[] counts = null;
         for (ByteReader reader = new ByteReader(log); reader.getRemainingBytes() > 0; ) {

@@ -1,6 +1,5 @@
 package io.keylane.engine.replay;
 
-import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.LogReplay;
@@ -165,8 +164,7 @@ final class LogCursor {
     }
 
     private void decodeEpoch(StorageMessage.Outbox outbox) {
-        ExchangeLog.LoggedEpoch epoch =
-                ExchangeLog.readEpoch(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
+        ExchangeLog.LoggedEpoch epoch = ExchangeLog.readEpoch(outbox, senderIndex);
         for (ExchangeLog.LoggedChunk chunk : epoch.chunks()) {
             long cursor = vector.workers().get(chunk.receiverIndex()).getCursor(senderIndex);
             if (outbox.epoch() > cursor && chunk.flowIndex() % flowCount == flowIndex) {

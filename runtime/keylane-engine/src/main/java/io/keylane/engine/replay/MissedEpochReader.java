@@ -1,6 +1,5 @@
 package io.keylane.engine.replay;
 
-import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.exchange.LoggedEpochs;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochVector;
@@ -63,8 +62,7 @@ public final class MissedEpochReader implements LoggedEpochs {
 
     private void addEpoch(int senderIndex, StorageMessage.Outbox outbox) {
         int[] owners = assignment.keyGroupOwners();
-        ExchangeLog.LoggedEpoch epoch =
-                ExchangeLog.readEpoch(OutboxCodec.decodeExchangeLog(outbox.bytes()), senderIndex);
+        ExchangeLog.LoggedEpoch epoch = ExchangeLog.readEpoch(outbox, senderIndex);
         for (ExchangeLog.LoggedChunk chunk : epoch.chunks()) {
             if (chunk.receiverIndex() == receiverIndex) {
                 List<LoggedRecord> records = epoch.splitChunk(chunk);

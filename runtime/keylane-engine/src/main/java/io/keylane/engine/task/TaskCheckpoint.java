@@ -36,12 +36,11 @@ public record TaskCheckpoint(
         }
     }
 
-    /** Compresses the outbox and {@code exchangeLog} into the segment of the lowest shard. Any thread may call it. */
-    public TaskCheckpoint withStoredOutbox(byte[] exchangeLog) {
+    /** Compresses the outbox into the segment of the lowest shard. Any thread may call it. */
+    public TaskCheckpoint withStoredOutbox() {
         List<Segment> storedSegments = new ArrayList<>(segments);
         Segment first = segments.get(0);
-        storedSegments.set(
-                0, new Segment(first.shard(), first.entries(), OutboxCodec.encodeOutbox(outbox, exchangeLog)));
+        storedSegments.set(0, new Segment(first.shard(), first.entries(), OutboxCodec.encodeOutbox(outbox)));
         return withSegments(storedSegments);
     }
 

@@ -5,6 +5,7 @@ import io.keylane.api.function.Timer;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.output.Publisher;
 import io.keylane.engine.replay.MissedEpochReader;
+import io.keylane.engine.task.SourceState;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochKind;
@@ -12,6 +13,7 @@ import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
+import io.keylane.stateclient.SectionReader;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -84,8 +86,8 @@ final class Attempt {
                 context,
                 assignment,
                 workerIndex,
-                (group, localIndex, exchangeIndex, log) ->
-                        new TaskEventRelay(group, this, localIndex, exchangeIndex, log),
+                (group, localIndex, exchangeIndex, isLogged) ->
+                        new TaskEventRelay(group, this, localIndex, exchangeIndex, isLogged),
                 new PublisherEvents(),
                 this::handleDurableEpoch,
                 this::requestTrigger,
@@ -103,6 +105,7 @@ final class Attempt {
     void start() {
         router.registerEndpoints();
         components.publisher.start();
+        components.callSectionReader(SectionReader::start);
         components.padding.padShards(
                 components.clientContext,
                 assignment,
@@ -224,6 +227,7 @@ final class Attempt {
         if (epoch > triggeredEpoch) {
             components.phases.recordTrigger(triggeredEpoch + 1, epoch);
             triggeredEpoch = epoch;
+            getExchange(0).setBacklog(reporter.hasTaskInState(SourceState.BACKLOG));
             alignments.values().forEach(alignment -> alignment.sampleReaders(triggeredEpoch));
             components.tasks.forEach(task -> task.triggerCheckpoint(triggeredEpoch));
         }

@@ -3,12 +3,10 @@ package io.keylane.engine.worker;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.exchange.ExchangeReceiver;
-import io.keylane.engine.exchange.TaskLocations;
 import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.output.Publisher;
 import io.keylane.engine.replay.EpochPadding;
-import io.keylane.engine.replay.ExchangeLog;
 import io.keylane.engine.replay.ExchangeReplay;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
@@ -19,6 +17,7 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.PageReader;
 import io.keylane.stateclient.ReplicaReader;
+import io.keylane.stateclient.SectionReader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +37,7 @@ final class AttemptComponents {
 
     /** Creates the listener of one task and exchange. */
     interface RelayFactory {
-        TaskEventRelay createRelay(TaskGroup group, int localIndex, int exchangeIndex, @Nullable ExchangeLog log);
+        TaskEventRelay createRelay(TaskGroup group, int localIndex, int exchangeIndex, boolean isLogged);
     }
 
     final ControlMessage.Assignment assignment;
@@ -52,6 +51,10 @@ final class AttemptComponents {
 
     final ClientContext clientContext;
     final PageReader outboxReader;
+
+    /** Null unless the lanes pull their sections. */
+    private final @Nullable SectionReader sectionReader;
+
     final Publisher publisher;
     final EpochStager stager;
     final EpochPadding padding = new EpochPadding();
@@ -82,7 +85,6 @@ final class AttemptComponents {
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
         // Chained operators sort the records of one epoch from all workers.
         boolean isElastic = assignment.isElastic() && exchangeCount == 1;
-        var locations = new TaskLocations(assignment.workers());
         int taskCount = assignment.workers().get(workerIndex).tasks().length;
 
         LargeRecordBudget largeRecords = context.effectBudget()
@@ -102,7 +104,7 @@ final class AttemptComponents {
                             group,
                             localIndex,
                             exchangeIndex,
-                            isElastic ? new ExchangeLog(locations, workerIndex) : null))
+                            isElastic && assignment.workers().size() > 1))
                     .toList();
             var task =
                     new TaskHandle(context, group, assignment, localIndex, taskIndex, listeners, phases, largeRecords);
@@ -137,6 +139,7 @@ final class AttemptComponents {
         clientContext =
                 new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client());
         outboxReader = new PageReader(clientContext, assignment.placement());
+        sectionReader = exchanges.get(0).createSectionReader(clientContext, assignment);
         stager = new EpochStager(
                 clientContext,
                 listKeyGroups().toArray(),
@@ -189,6 +192,12 @@ final class AttemptComponents {
         return Objects.requireNonNull(tasksByIndex.get(assignment.keyGroupOwners()[keyGroup]));
     }
 
+    void callSectionReader(Consumer<SectionReader> call) {
+        if (sectionReader != null) {
+            call.accept(sectionReader);
+        }
+    }
+
     void callReaders(Consumer<ReplicaReader> call) {
         groups.forEach(group -> group.callReader(call));
     }
@@ -196,6 +205,7 @@ final class AttemptComponents {
     /** {@code onTaskClosed} runs later, once per task. */
     void close(Runnable onTaskClosed) {
         callReaders(ReplicaReader::close);
+        callSectionReader(SectionReader::close);
         stager.close();
         padding.close();
         if (replay != null) {

@@ -51,7 +51,7 @@ final class AttemptReporter {
                 attempt.getReportNumber());
     }
 
-    private boolean hasTaskInState(SourceState state) {
+    boolean hasTaskInState(SourceState state) {
         return components.tasks.stream().anyMatch(task -> task.getSourceState() == state);
     }
 

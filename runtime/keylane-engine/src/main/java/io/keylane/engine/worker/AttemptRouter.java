@@ -35,6 +35,7 @@ final class AttemptRouter {
             placementVersion = placement.version();
             placement.nodes().forEach(transport::registerEndpoint);
             components.outboxReader.updatePlacement(placement);
+            components.callSectionReader(reader -> reader.updatePlacement(placement));
             components.stager.updatePlacement(placement);
             components.padding.updatePlacement(placement);
             components.callReaders(reader -> reader.updatePlacement(placement));
@@ -54,6 +55,7 @@ final class AttemptRouter {
             components.callReaders(reader -> reader.handleSessionReset(nodeName));
         } else if (trafficClass == TrafficClass.BULK) {
             components.outboxReader.handleSessionReset(nodeName);
+            components.callSectionReader(reader -> reader.handleSessionReset(nodeName));
         }
     }
 
@@ -65,6 +67,7 @@ final class AttemptRouter {
                 components.groups.get(index).passResponse(response);
             } else if (index == AttemptComponents.MAIN_LOOP_CLIENT_INDEX) {
                 components.outboxReader.handleResponse(response);
+                components.callSectionReader(reader -> reader.handleResponse(response));
                 if (client.attempt() == components.lane.getAttempt()) {
                     components.stager.handleResponse(nodeName, response);
                 }
@@ -75,6 +78,7 @@ final class AttemptRouter {
 
     void handleDisconnect(String nodeName) {
         components.callReaders(reader -> reader.handleDisconnect(nodeName));
+        components.callSectionReader(reader -> reader.handleDisconnect(nodeName));
     }
 
     private boolean isSameAttempt(int jobId, int attempt) {

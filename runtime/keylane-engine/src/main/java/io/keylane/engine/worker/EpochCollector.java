@@ -9,6 +9,7 @@ import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.format.CommitRecord;
+import io.keylane.protocol.format.LaneSections;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.StorageMessage.Segment;
@@ -200,10 +201,13 @@ final class EpochCollector {
         if (checkpoints.stream().anyMatch(checkpoint -> checkpoint.outbox().length > 0)) {
             lastOutputEpoch = epoch;
         }
-        if (commits.isPermitted()) {
+        if (commits.isPermitted() || !closed.sections().isEmpty()) {
             Segment first = segments.get(0);
-            var record = new CommitRecord(acknowledgment, commits.listPendingJobWideEpochs(), lastOutputEpoch);
-            segments.set(0, new Segment(first.shard(), first.entries(), record.prependTo(first.outbox())));
+            byte[] outbox = LaneSections.prependTo(first.outbox(), closed.sections());
+            if (commits.isPermitted()) {
+                outbox = new CommitRecord(acknowledgment, commits.listPendingJobWideEpochs(), lastOutputEpoch).prependTo(outbox);
+            }
+            segments.set(0, new Segment(first.shard(), first.entries(), outbox));
         }
         List<TaskCheckpoint> remainders =
                 checkpoints.stream().map(TaskCheckpoint::withoutSegments).toList();

@@ -1,7 +1,7 @@
 package io.keylane.engine.worker;
 
 import io.keylane.engine.exchange.Exchange;
-import io.keylane.engine.replay.ExchangeLog;
+import io.keylane.engine.replay.EffectCounts;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.Failure;
@@ -17,15 +17,16 @@ final class TaskEventRelay implements TaskListener {
     /** A larger outbox would delay the main loop's messages. */
     private static final int MAX_OFFLOADED_BYTES = 8 << 20;
 
+    private static final byte[] NO_BYTES = {};
+
     private final TaskGroup group;
     private final Attempt attempt;
     private final int localIndex;
     private final int exchangeIndex;
-    private final @Nullable ExchangeLog log;
+    private final @Nullable EffectCounts effectCounts;
 
-    /** {@code log} is null if all epochs are aligned. */
-    TaskEventRelay(TaskGroup group, Attempt attempt, int localIndex, int exchangeIndex, @Nullable ExchangeLog log) {
-        this.log = log;
+    TaskEventRelay(TaskGroup group, Attempt attempt, int localIndex, int exchangeIndex, boolean isLogged) {
+        effectCounts = isLogged ? new EffectCounts() : null;
         this.group = group;
         this.attempt = attempt;
         this.localIndex = localIndex;
@@ -39,8 +40,9 @@ final class TaskEventRelay implements TaskListener {
             attempt.getPhases().recordStep(PhaseRecorder.Step.BARRIER_EMITTED, epoch);
         }
         List<ExchangeMessage.RecordChunk> ownedChunks = List.copyOf(chunks);
-        if (log != null) {
-            log.addChunks(ownedChunks, closesEpoch);
+        byte[] counts = effectCounts != null && closesEpoch ? effectCounts.takeCounts() : NO_BYTES;
+        if (counts.length > 0) {
+            executeUnlessClosed(() -> getExchange().addEffectCounts(epoch, counts));
         }
         executeUnlessClosed(
                 () -> getExchange().emitOutput(localIndex, epoch, ownedChunks, watermark, idleLimit, closesEpoch));
@@ -48,8 +50,8 @@ final class TaskEventRelay implements TaskListener {
 
     @Override
     public void countSourceEffect(int encodedPartition, long offset) {
-        if (log != null) {
-            log.countEffect(encodedPartition, offset);
+        if (effectCounts != null) {
+            effectCounts.addEffect(encodedPartition, offset);
         }
     }
 
@@ -71,12 +73,11 @@ final class TaskEventRelay implements TaskListener {
     @Override
     public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
         attempt.getPhases().recordStep(PhaseRecorder.Step.DRAINED, checkpoint.epoch());
-        byte[] loggedChunks = log == null ? new byte[0] : log.takeEpoch();
-        long outboxBytes = (long) checkpoint.outbox().length + loggedChunks.length;
+        int outboxBytes = checkpoint.outbox().length;
         if (outboxBytes >= MIN_OFFLOADED_BYTES && outboxBytes <= MAX_OFFLOADED_BYTES) {
-            executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint.withStoredOutbox(loggedChunks)));
+            executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint.withStoredOutbox()));
         } else {
-            TaskCheckpoint stored = checkpoint.withStoredOutbox(loggedChunks);
+            TaskCheckpoint stored = checkpoint.withStoredOutbox();
             executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, stored));
         }
     }

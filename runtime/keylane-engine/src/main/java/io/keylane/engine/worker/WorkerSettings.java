@@ -81,6 +81,20 @@ public record WorkerSettings(
                 heapBytes);
     }
 
+    public WorkerSettings withExchange(ExchangeSettings newExchange) {
+        return new WorkerSettings(
+                taskLimits,
+                client,
+                newExchange,
+                publisher,
+                membership,
+                reportIntervalNanos,
+                maxThreadCount,
+                maxEffectBytes,
+                discoveryIntervalNanos,
+                heapBytes);
+    }
+
     public WorkerSettings withResources(int threadCount, long effectBytes) {
         return new WorkerSettings(
                 taskLimits,

@@ -3,6 +3,8 @@ package io.keylane.engine.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.epoch.OutboxCodec;
+import io.keylane.protocol.message.StorageMessage.Outbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -54,8 +56,11 @@ class EffectCountsTest {
         log.writeVarLong(1);
         log.writeVarLong(0);
         log.writeSizedBytes(chunk, 0, chunk.length);
+        var outbox = new ByteWriter();
+        outbox.writeBytes(new byte[] {3, 0});
+        outbox.writeBytes(OutboxCodec.encodeOutbox(log.toByteArray()));
 
-        ExchangeLog.LoggedEpoch epoch = ExchangeLog.readEpoch(log.toByteArray(), 0);
+        ExchangeLog.LoggedEpoch epoch = ExchangeLog.readEpoch(new Outbox(1, outbox.toByteArray()), 0);
 
         assertThat(epoch.splitChunk(epoch.chunks().get(0))).singleElement().satisfies(record -> {
             assertThat(record.offset()).isEqualTo(7);

@@ -158,7 +158,7 @@ final class TaskHost {
         public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
             durableChannel.send(() -> client.runUnlessClosed(() -> {
                 assertThat(checkpoint.epoch()).as("acknowledged epoch").isEqualTo(++acknowledgedEpoch);
-                checkpoints.put(checkpoint.epoch(), checkpoint.withStoredOutbox(new byte[0]));
+                checkpoints.put(checkpoint.epoch(), checkpoint.withStoredOutbox());
                 cluster.scheduleCommit();
             }));
         }

@@ -75,6 +75,7 @@ public enum Role {
                     StorageMessage.SegmentsMissing.class,
                     StorageMessage.ReadResponse.class,
                     StorageMessage.ScanResponse.class,
+                    StorageMessage.SectionResponse.class,
                     StorageMessage.OutboxResponse.class),
             new Rule(
                     Set.of(ADMIN),

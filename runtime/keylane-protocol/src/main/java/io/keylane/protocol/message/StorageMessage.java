@@ -321,6 +321,42 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
+    /** Reads the committed sections that several lanes have for the lane {@code receiverIndex}; see {@link io.keylane.protocol.format.LaneSections}. */
+    record SectionRequest(Client client, long requestId, int receiverIndex, List<SectionPosition> positions)
+            implements StorageMessage {
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.BULK;
+        }
+    }
+
+    /**
+     * Selects the epochs after {@code afterEpoch} of the lane whose first shard is {@code shard}.
+     *
+     * @param floor a checkpoint that the shard has committed; a replica answers only from this or a later one
+     */
+    record SectionPosition(int shard, long afterEpoch, CheckpointId floor) {}
+
+    record Section(int shard, long epoch, byte[] bytes) {}
+
+    /**
+     * Continues each position with consecutive epochs. If the replica cannot serve one of them, the status is UNAVAILABLE, and the others are still served.
+     *
+     * @param hasMoreSections whether the size limit has left committed ones
+     */
+    record SectionResponse(
+            Client client, long requestId, Status status, List<Section> sections, boolean hasMoreSections)
+            implements StorageMessage {
+        public SectionResponse(Client client, long requestId, Status refusal) {
+            this(client, requestId, refusal, List.of(), false);
+        }
+
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.BULK;
+        }
+    }
+
     /** The outbox of a {@link Segment}, or of one part of it. A copy must keep {@code checksum}, which covers the other components. */
     record Outbox(long epoch, byte[] bytes, int checksum, int partIndex, boolean hasMoreParts) {
         public Outbox(long epoch, byte[] bytes) {

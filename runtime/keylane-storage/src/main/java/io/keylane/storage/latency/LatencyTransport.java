@@ -13,6 +13,7 @@ import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.OutboxResponse;
 import io.keylane.protocol.message.StorageMessage.ReadResponse;
 import io.keylane.protocol.message.StorageMessage.ScanResponse;
+import io.keylane.protocol.message.StorageMessage.SectionResponse;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.message.TrafficClass;
@@ -125,6 +126,12 @@ final class LatencyTransport implements Transport {
                     .mapToLong(outbox -> outbox.bytes().length)
                     .sum();
             Message refusal = new OutboxResponse(page.client(), page.requestId(), Status.UNAVAILABLE, 0, List.of());
+            delayPage(nodeName, page, pageBytes, refusal, dueTicks);
+        } else if (message instanceof SectionResponse page && page.status() == Status.OK) {
+            long pageBytes = page.sections().stream()
+                    .mapToLong(section -> section.bytes().length)
+                    .sum();
+            Message refusal = new SectionResponse(page.client(), page.requestId(), Status.UNAVAILABLE);
             delayPage(nodeName, page, pageBytes, refusal, dueTicks);
         } else {
             return false;

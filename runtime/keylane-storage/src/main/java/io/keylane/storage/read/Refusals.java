@@ -7,6 +7,8 @@ import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ReadResponse;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.ScanResponse;
+import io.keylane.protocol.message.StorageMessage.SectionRequest;
+import io.keylane.protocol.message.StorageMessage.SectionResponse;
 import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
@@ -31,6 +33,8 @@ public final class Refusals {
             return new StageResponse(query.client(), query.requestId(), query.checkpoint(), status, new int[0]);
         } else if (message instanceof ScanRequest scan) {
             return createRefusal(scan, status);
+        } else if (message instanceof SectionRequest sections) {
+            return new SectionResponse(sections.client(), sections.requestId(), status);
         }
         return message instanceof OutboxRequest outbox ? createRefusal(outbox, status) : null;
     }

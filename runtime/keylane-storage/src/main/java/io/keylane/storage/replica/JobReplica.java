@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +57,7 @@ public final class JobReplica {
     private final PinnedSnapshots pins;
     private final SegmentApplier applier;
     private final SegmentSpiller spiller;
+    private BiConsumer<Segment, LogEntry> segmentListener = (segment, entry) -> {};
     private int placementVersion;
     private long generation;
     private long repairSequenceNumber;
@@ -76,6 +78,11 @@ public final class JobReplica {
         this.pins = new PinnedSnapshots(context, shards);
         this.applier = new SegmentApplier(context, log, pins, shards, this::markDamaged);
         this.spiller = new SegmentSpiller(context, this);
+    }
+
+    /** {@code listener} receives each segment with an outbox that {@link #appendSegments} logs. */
+    public void setSegmentListener(BiConsumer<Segment, LogEntry> listener) {
+        segmentListener = listener;
     }
 
     public int getJobId() {
@@ -281,6 +288,9 @@ public final class JobReplica {
             ShardPosition position = new ShardPosition(batch.checkpoint(), batch.watermark());
             for (Segment segment : segments) {
                 extendChain(segment, batch.parent(), position, entry, true);
+                if (segment.outbox().length > 0) {
+                    segmentListener.accept(segment, entry);
+                }
             }
             log.runWhenDurable(applier::applySegments);
         }

@@ -5,6 +5,7 @@ import io.keylane.protocol.message.RepairMessage.OutboxRange;
 import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.storage.log.LogEntry;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +55,17 @@ public final class ShardHistory {
 
     /** Returns the outboxes in {@code (afterEpoch, throughEpoch]}, in ascending order. */
     public List<OutboxLocation> findOutboxes(long afterEpoch, long throughEpoch) {
-        return outboxes.stream()
-                .filter(outbox -> outbox.epoch > afterEpoch && outbox.epoch <= throughEpoch)
-                .toList();
+        // Most requests are for the newest ones.
+        ArrayDeque<OutboxLocation> found = new ArrayDeque<>();
+        for (Iterator<OutboxLocation> iterator = outboxes.descendingIterator(); iterator.hasNext(); ) {
+            OutboxLocation outbox = iterator.next();
+            if (outbox.epoch <= afterEpoch) {
+                break;
+            } else if (outbox.epoch <= throughEpoch) {
+                found.addFirst(outbox);
+            }
+        }
+        return List.copyOf(found);
     }
 
     /** The caller must consume the result. */
@@ -148,7 +157,7 @@ public final class ShardHistory {
     }
 
     /** Forgets the segments and outboxes through {@code epoch}, because their records are trimmed or corrupt. */
-    void discardThrough(long epoch) {
+    public void discardThrough(long epoch) {
         segmentFloorEpoch = Math.max(segmentFloorEpoch, Math.min(epoch, tip.epoch()));
         while (!outboxes.isEmpty() && outboxes.getFirst().epoch <= epoch) {
             outboxFloorEpoch = Math.max(outboxFloorEpoch, outboxes.removeFirst().epoch);

@@ -3,14 +3,17 @@ package io.keylane.simulation.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.model.JobModel.KeyedOffset;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.format.LaneSections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 
 /** Decodes the staged exchange logs of a job with one source. It shares no code with the replay, which it checks. */
 final class ExchangeLogModel {
@@ -18,7 +21,9 @@ final class ExchangeLogModel {
 
     /** {@code getLog} receives a shard and a committed epoch, and {@code checkEffectCount} each record after the cursors with its logged count. */
     static List<KeyedOffset> listUnappliedRecords(
-            LogReplay replay, BiFunction<Integer, Long, byte[]> getLog, ObjLongConsumer<KeyedOffset> checkEffectCount) {
+            LogReplay replay,
+            BiFunction<Integer, Long, List<byte[]>> getLog,
+            ObjLongConsumer<KeyedOffset> checkEffectCount) {
         EpochVector vector = replay.vector();
         List<KeyedOffset> unapplied = new ArrayList<>();
         int logIndex = 0;
@@ -28,14 +33,13 @@ final class ExchangeLogModel {
                 for (long epoch = vector.getLowestCursor(sender) + 1; epoch <= vector.getWorkerEpoch(sender); epoch++) {
                     List<KeyedOffset> epochRecords = new ArrayList<>();
                     byte[] effectCounts = new byte[0];
-                    for (ByteReader log = new ByteReader(getLog.apply(shard, epoch)); log.getRemainingBytes() > 0; ) {
-                        int receiver = log.readVarInt();
-                        log.readVarInt();
-                        byte[] chunk = log.readSizedBytes();
+                    List<byte[]> sections = getLog.apply(shard, epoch);
+                    for (int receiver = 0; receiver < sections.size(); receiver++) {
+                        byte[] payload = LaneSections.extractPayload(sections.get(receiver));
                         if (receiver == sender) {
-                            effectCounts = chunk;
+                            effectCounts = payload;
                         } else if (epoch > vector.workers().get(receiver).getCursor(sender)) {
-                            epochRecords.addAll(decodeChunk(chunk));
+                            epochRecords.addAll(decodeSection(payload));
                         }
                     }
                     for (KeyedOffset record : epochRecords) {
@@ -76,6 +80,23 @@ final class ExchangeLogModel {
                 .mapToLong(LogReplay.DeferredKey::position)
                 .findFirst()
                 .orElse(replay.positions()[logIndex]);
+    }
+
+    private static List<KeyedOffset> decodeSection(byte[] payload) {
+        ByteReader reader = new ByteReader(OutboxCodec.decodeOutbox(payload));
+        reader.skipBytes(2 * Long.BYTES);
+        skipNumbers(reader, 3);
+        skipNumbers(reader, reader.readVarInt());
+        List<KeyedOffset> records = new ArrayList<>();
+        while (reader.getRemainingBytes() > 0) {
+            skipNumbers(reader, 3);
+            records.addAll(decodeChunk(reader.readSizedBytes()));
+        }
+        return records;
+    }
+
+    private static void skipNumbers(ByteReader reader, int count) {
+        IntStream.range(0, count).forEach(index -> reader.readVarLong());
     }
 
     private static List<KeyedOffset> decodeChunk(byte[] chunk) {

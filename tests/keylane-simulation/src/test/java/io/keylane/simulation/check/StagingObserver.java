@@ -10,6 +10,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.format.CommitRecord;
+import io.keylane.protocol.format.LaneSections;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
@@ -143,8 +144,8 @@ public final class StagingObserver {
         return EncodingSink.decodeOutbox(OutboxCodec.decodeOutbox(getOutbox(checkpoint, shard)), Observation::read);
     }
 
-    byte[] getExchangeLog(CheckpointId checkpoint, int shard) {
-        return OutboxCodec.decodeExchangeLog(getOutbox(checkpoint, shard));
+    List<byte[]> getExchangeLog(CheckpointId checkpoint, int shard) {
+        return LaneSections.readSections(getOutbox(checkpoint, shard));
     }
 
     private byte[] getOutbox(CheckpointId checkpoint, int shard) {

@@ -210,6 +210,11 @@ public record ClusterConfiguration(
         return withCoordinator(coordinator.checkpoints(), balancing);
     }
 
+    /** Lets even two lanes pull their sections, as those of a large cluster do. */
+    public ClusterConfiguration withPulledSections() {
+        return withSettings(worker.withExchange(worker.exchange().withMaxPushingLaneCount(1)), storage);
+    }
+
     public ClusterConfiguration withElasticCheckpoints() {
         return withCheckpointMode(CheckpointMode.ELASTIC);
     }

@@ -1,0 +1,120 @@
+package io.keylane.engine.exchange;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage.StreamElement;
+import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.SectionReader;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * The streams of a lane that gets its remote records from storage. A section also has the grants of its sender, so the lanes send each other no
+ * frames, except around aligned epochs: those admit uncommitted records, which storage does not serve.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+final class SectionPulls implements SectionReader.Receiver {
+    /** The leader announces each aligned epoch only with its trigger. In a series of them, the frames must not stop in between. */
+    private static final int PUSHED_EPOCHS_AFTER_ALIGNMENT = 4;
+
+    private static final long REMOTE_OUTPUT_NANOS = 1_000_000_000;
+
+    private final EventLoop loop;
+    private final int attempt;
+    private final int workerIndex;
+    private final ExchangeInbox inbox;
+    private final IntFunction<PeerStream> getFrameStream;
+    private final List<SectionStream> streams;
+    private final ReceiverWaits waits;
+    private long remoteOutputDeadlineNanos;
+
+    /** {@code receiver} gets the elements of each sender in order, and the sender's index. */
+    SectionPulls(
+            EventLoop loop,
+            ControlMessage.Assignment assignment,
+            int workerIndex,
+            ExchangeInbox inbox,
+            IntFunction<PeerStream> getFrameStream,
+            ObjIntConsumer<StreamElement> receiver) {
+        this.loop = loop;
+        this.attempt = assignment.attempt();
+        this.workerIndex = workerIndex;
+        this.inbox = inbox;
+        this.getFrameStream = getFrameStream;
+        streams = IntStream.range(0, assignment.workers().size())
+                .mapToObj(peerIndex -> new SectionStream(
+                        assignment.parent().epoch(),
+                        element -> getFrameStream.apply(peerIndex).sendElement(element),
+                        element -> receiver.accept(element, peerIndex)))
+                .toList();
+        waits = new ReceiverWaits(loop, streams.size());
+        remoteOutputDeadlineNanos = loop.getNanos();
+        alignEpochs(assignment.parent().epoch() + 1);
+    }
+
+    SectionStream getStream(int peerIndex) {
+        return streams.get(peerIndex);
+    }
+
+    ReceiverWaits getWaits() {
+        return waits;
+    }
+
+    void alignEpochs(long epoch) {
+        streams.forEach(stream -> stream.pushThrough(epoch + PUSHED_EPOCHS_AFTER_ALIGNMENT));
+    }
+
+    boolean isPushed(long epoch) {
+        return getStream(workerIndex).isPushed(epoch);
+    }
+
+    void recordBarrier(long epoch) {
+        waits.recordBarrier(epoch);
+        if (isPushed(epoch)) {
+            waits.resetWaits();
+        }
+    }
+
+    void recordCommit(long epoch) {
+        streams.forEach(stream -> stream.releaseElements(epoch));
+    }
+
+    void recordRemoteOutput() {
+        remoteOutputDeadlineNanos = loop.getNanos() + REMOTE_OUTPUT_NANOS;
+    }
+
+    @Override
+    public long getReceivedEpoch(int senderIndex) {
+        return getStream(senderIndex).getReceivedEpoch();
+    }
+
+    @Override
+    public CheckpointId getKnownCommit(int senderIndex) {
+        return new CheckpointId(attempt, inbox.getCommittedEpoch(senderIndex));
+    }
+
+    @Override
+    public boolean isAwaited(int senderIndex) {
+        SectionStream stream = getStream(senderIndex);
+        return stream.hasEarlyFrames() || (!stream.isPeerPushing() && inbox.isBarrierWaitingFor(senderIndex));
+    }
+
+    @Override
+    public boolean hasRemoteOutput() {
+        return remoteOutputDeadlineNanos - loop.getNanos() > 0;
+    }
+
+    @Override
+    public void receiveSection(int senderIndex, long epoch, byte[] bytes) {
+        inbox.raiseCommittedEpoch(senderIndex, epoch);
+        if (getStream(senderIndex).needsSection(epoch)) {
+            ExchangeSection section = ExchangeSection.decodeSection(bytes, epoch);
+            getFrameStream.apply(senderIndex).confirmFrames(section.receipt().frameCount());
+            waits.recordReceipt(senderIndex, section.receipt());
+            getStream(senderIndex).receiveSection(section.element());
+        }
+    }
+}
