@@ -120,6 +120,20 @@ public final class SectionReader {
         table.flushRequests(nowNanos);
     }
 
+    /** Lets the replicas serve the local lane's sections through {@code epoch} at once. */
+    public void announceCommit(long epoch) {
+        int shard = firstShards[receiverIndex];
+        var notice = new StorageMessage.CommitNotice(
+                context.client(), shard, new CheckpointId(context.client().attempt(), epoch));
+        for (int replicaIndex = 0; replicaIndex < Placement.REPLICA_COUNT; replicaIndex++) {
+            context.transport()
+                    .sendMessage(
+                            selector.getNode(selector.getReplicaNodeId(shard, replicaIndex))
+                                    .getName(),
+                            notice);
+        }
+    }
+
     public void handleDisconnect(String nodeName) {
         selector.handleDisconnect(nodeName);
     }

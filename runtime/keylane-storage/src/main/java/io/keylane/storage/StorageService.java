@@ -19,6 +19,7 @@ import io.keylane.protocol.message.RunMessage.Purpose;
 import io.keylane.protocol.message.ScrubMessage;
 import io.keylane.protocol.message.SealMessage;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.CommitNotice;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
@@ -99,6 +100,8 @@ final class StorageService {
             job.reads.handleOutboxRequest(senderName, job.replica, outbox);
         } else if (request instanceof SectionRequest sections) {
             job.sections.handleRequest(senderName, sections);
+        } else if (request instanceof CommitNotice notice) {
+            job.replica.learnShardCommit(notice.shard(), notice.commit());
         }
         return true;
     }

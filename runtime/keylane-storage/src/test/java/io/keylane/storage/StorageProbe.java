@@ -25,6 +25,9 @@ import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ReadResponse;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.ScanResponse;
+import io.keylane.protocol.message.StorageMessage.SectionPosition;
+import io.keylane.protocol.message.StorageMessage.SectionRequest;
+import io.keylane.protocol.message.StorageMessage.SectionResponse;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
@@ -264,6 +267,11 @@ final class StorageProbe {
         return outboxes;
     }
 
+    SectionResponse readSections(String nodeName, int receiverIndex, List<SectionPosition> positions) {
+        return (SectionResponse)
+                exchangeMessages(nodeName, new SectionRequest(getClient(), ++nextId, receiverIndex, positions));
+    }
+
     private StorageMessage exchangeMessages(String nodeName, StorageMessage request) {
         process.getTransport().sendMessage(nodeName, request);
         cluster.simulation.tryRunUntil(() -> responses.containsKey(nextId), RESPONSE_TIMEOUT);
@@ -300,6 +308,8 @@ final class StorageProbe {
                 getAcknowledgedShards(nodeName, response.checkpoint()).set(shard);
             }
         } else if (message instanceof ScanResponse response) {
+            responses.put(response.requestId(), response);
+        } else if (message instanceof SectionResponse response) {
             responses.put(response.requestId(), response);
         } else if (message instanceof OutboxResponse response) {
             responses.put(response.requestId(), response);

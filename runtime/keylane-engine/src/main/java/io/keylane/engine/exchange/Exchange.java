@@ -16,6 +16,7 @@ import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.SectionReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,6 +65,7 @@ public final class Exchange implements ReplayTarget {
     private final Map<Integer, PeerStream> streamsByWorkerIndex = new LinkedHashMap<>();
     private final ExchangeCredit credit;
     private final CommitWait commitWait;
+    private final CommitNotices notices;
     private final EpochAligner sendAligner;
     private final TaskDelivery delivery;
 
@@ -77,15 +79,12 @@ public final class Exchange implements ReplayTarget {
     private final @Nullable SectionPulls pulls;
 
     private long sentEpochBytes;
-
-    /** The last epoch that the lane has committed by its quorum, or 0. */
-    private long laneCommitEpoch;
-
     private long latestWatermark = Long.MIN_VALUE;
     private long latestIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
 
     private EventLoop.@Nullable ScheduledAction flushTimer;
     private @Nullable AdmissionTokenRing ring;
+    private @Nullable SectionReader sectionReader;
     private Runnable onGrant = () -> {};
     private Runnable onBarrier = () -> {};
     private boolean isReplaying;
@@ -116,6 +115,7 @@ public final class Exchange implements ReplayTarget {
         this.exchangeIndex = exchangeIndex;
         this.transport = environment.getTransport();
         commitWait = new CommitWait(loop);
+        notices = new CommitNotices(loop, locations.getWorkerCount());
         credit = new ExchangeCredit(
                 loop,
                 locations,
@@ -153,6 +153,7 @@ public final class Exchange implements ReplayTarget {
                     assignment,
                     workerIndex,
                     inbox,
+                    notices,
                     this::getStream,
                     (element, index) -> receiveElement(index, element));
         } else {
@@ -167,14 +168,15 @@ public final class Exchange implements ReplayTarget {
 
     /** Returns null unless the lanes pull their sections. */
     public @Nullable SectionReader createSectionReader(ClientContext context, ControlMessage.Assignment assignment) {
-        return pulls == null
-                ? null
-                : new SectionReader(
-                        context,
-                        assignment.placement(),
-                        workerIndex,
-                        locations.findFirstShards(assignment.keyGroupOwners()),
-                        pulls);
+        if (pulls != null) {
+            sectionReader = new SectionReader(
+                    context,
+                    assignment.placement(),
+                    workerIndex,
+                    locations.findFirstShards(assignment.keyGroupOwners()),
+                    pulls);
+        }
+        return sectionReader;
     }
 
     /** Makes this exchange carry the token. Each peer gets a frame at once, because its sources wait for one. */
@@ -256,6 +258,21 @@ public final class Exchange implements ReplayTarget {
         }
     }
 
+    /** Replaces the pending cut by {@code epoch}, in which the local sources will read nothing; or by none if that is 0. */
+    public void prepareCut(long epoch) {
+        if (inbox != null) {
+            inbox.prepareCut(epoch);
+        }
+        if (epoch > 0) {
+            notices.recordCut(epoch);
+        }
+    }
+
+    /** A record of another lane has produced output. */
+    public void recordRemoteOutput() {
+        notices.recordRemoteOutput();
+    }
+
     /** Receives the committed epoch of each worker. */
     public void raiseCommittedEpochs(IntToLongFunction getCommittedEpoch) {
         if (inbox != null) {
@@ -267,9 +284,15 @@ public final class Exchange implements ReplayTarget {
         }
     }
 
-    /** The lane has committed {@code epoch} by its quorum. Its next frames announce that. */
+    /** The lane has committed {@code epoch} by its quorum. Other lanes learn of that from its next epoch, or at once if they wait. */
     public void announceLaneCommit(long epoch) {
-        laneCommitEpoch = epoch;
+        BitSet waitingPeers = notices.raiseCommittedEpoch(epoch);
+        waitingPeers.clear(workerIndex);
+        if (pulls == null || pulls.isPushed(getOpenEpoch())) {
+            waitingPeers.stream().forEach(peerIndex -> flushInBatch(buffers.get(peerIndex)));
+        } else if (sectionReader != null && !waitingPeers.isEmpty()) {
+            sectionReader.announceCommit(epoch);
+        }
         raiseCommittedEpochs(index -> index == workerIndex ? epoch : 0);
     }
 
@@ -385,7 +408,7 @@ public final class Exchange implements ReplayTarget {
                 exchangeIndex,
                 peerIndex,
                 () -> inbox == null ? 0 : inbox.getCommittedCursor(peerIndex),
-                () -> laneCommitEpoch,
+                notices,
                 element -> receiveFrame(peerIndex, element));
     }
 
@@ -423,6 +446,9 @@ public final class Exchange implements ReplayTarget {
     private void sendElement(int peerIndex, StreamElement element) {
         if (sections != null) {
             sections.addElement(peerIndex, element);
+        }
+        if (!element.chunks().isEmpty()) {
+            notices.recordSentRecords(peerIndex, element.epoch());
         }
         if (pulls == null) {
             getStream(peerIndex).sendElement(element);
@@ -543,7 +569,8 @@ public final class Exchange implements ReplayTarget {
             if (sections != null && inbox != null && !isClosed) {
                 sections.closeEpoch(
                         epoch,
-                        index -> inbox.createReceipt(index, getStream(index).getReceivedFrameCount()));
+                        index -> inbox.createReceipt(
+                                index, getStream(index).getReceivedFrameCount(), notices.hasRemoteOutput()));
             }
             if (pulls != null) {
                 pulls.recordBarrier(epoch);

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>A remote epoch is admitted into exactly one local epoch, so one cursor per sender describes what a local epoch has applied.
  *   <li>Only an aligned epoch admits uncommitted records. It waits for the same epoch of all senders, and commits only with them.
+ *   <li>A cut has admitted the previous epoch of all senders, and no later one. Its cursors say so, because a sender may have missed the cut.
  * </ul>
  *
  * <p>Thread ownership: the main loop.
@@ -61,6 +62,10 @@ final class ExchangeInbox {
     private final ArrayDeque<WorkerEpoch> closedEpochs = new ArrayDeque<>();
 
     private long alignedEpoch;
+
+    /** The cut that the lane can still make, or 0. */
+    private long cutEpoch;
+
     private boolean awaitsCommittedFrames = true;
 
     /** Whether a committed epoch waits for the limit of a task. */
@@ -101,9 +106,9 @@ final class ExchangeInbox {
         return senders.get(senderIndex).committedEpoch;
     }
 
-    ExchangeSection.Receipt createReceipt(int senderIndex, long frameCount) {
+    ExchangeSection.Receipt createReceipt(int senderIndex, long frameCount, boolean hasRemoteOutput) {
         Sender sender = senders.get(senderIndex);
-        return new ExchangeSection.Receipt(frameCount, sender.receivedEpoch, sender.cursor);
+        return new ExchangeSection.Receipt(frameCount, sender.receivedEpoch, sender.cursor, hasRemoteOutput);
     }
 
     /** Lets an unaligned epoch close without the committed epochs that have not arrived, because the lane pulls them. */
@@ -168,6 +173,15 @@ final class ExchangeInbox {
         }
     }
 
+    /** Replaces the pending cut. The local sources must read nothing in {@code epoch}; 0 abandons it. */
+    void prepareCut(long epoch) {
+        boolean isPossible =
+                epoch >= delivery.getOpenEpoch() && senders.stream().allMatch(sender -> sender.admittedEpoch < epoch);
+        cutEpoch = isPossible ? epoch : 0;
+        admitAllSenders();
+        closeEpochs();
+    }
+
     void raiseCommittedEpochs(IntToLongFunction getCommittedEpoch) {
         for (int index = 0; index < senders.size(); index++) {
             Sender sender = senders.get(index);
@@ -175,6 +189,7 @@ final class ExchangeInbox {
         }
         closedEpochs.removeIf(closed -> closed.epoch() < senders.get(workerIndex).committedEpoch);
         admitAllSenders();
+        closeEpochs();
     }
 
     void raiseCommittedEpoch(int senderIndex, long epoch) {
@@ -182,6 +197,7 @@ final class ExchangeInbox {
         if (epoch > sender.committedEpoch) {
             sender.committedEpoch = epoch;
             admitEpochs(senderIndex);
+            closeEpochs();
         }
     }
 
@@ -208,7 +224,7 @@ final class ExchangeInbox {
      */
     int findAwaitedSender() {
         for (int index = 0; index < senders.size(); index++) {
-            if (isAwaited(senders.get(index))) {
+            if (isAwaited(index)) {
                 return index;
             }
         }
@@ -217,13 +233,16 @@ final class ExchangeInbox {
 
     /** Returns whether the local sources have closed the open epoch, and it waits for the sender. */
     boolean isBarrierWaitingFor(int senderIndex) {
-        return senders.get(workerIndex).receivedEpoch >= delivery.getOpenEpoch() && isAwaited(senders.get(senderIndex));
+        return senders.get(workerIndex).receivedEpoch >= delivery.getOpenEpoch() && isAwaited(senderIndex);
     }
 
-    private boolean isAwaited(Sender sender) {
+    private boolean isAwaited(int senderIndex) {
+        Sender sender = senders.get(senderIndex);
         long openEpoch = delivery.getOpenEpoch();
         if (openEpoch <= alignedEpoch) {
             return sender.receivedEpoch < openEpoch;
+        } else if (openEpoch == cutEpoch) {
+            return senderIndex != workerIndex && sender.cursor < cutEpoch - 1;
         }
         return awaitsCommittedFrames && sender.receivedEpoch < Math.min(openEpoch, sender.committedEpoch);
     }
@@ -238,8 +257,10 @@ final class ExchangeInbox {
                     deliverChunks(index, epoch, List.of(), true);
                 }
             }
+            EpochKind unalignedKind = epoch == cutEpoch ? EpochKind.CUT : EpochKind.LANE;
+            cutEpoch = epoch < cutEpoch ? cutEpoch : 0;
             unstagedEpochs.addLast(new ClosedEpoch(
-                    epoch <= alignedEpoch ? EpochKind.JOB_WIDE : EpochKind.LANE,
+                    epoch <= alignedEpoch ? EpochKind.JOB_WIDE : unalignedKind,
                     Arrays.stream(lags).allMatch(lag -> lag == 0) ? new int[0] : lags));
             closedEpochs.addLast(new WorkerEpoch(epoch, lags));
             admitAllSenders();
@@ -274,8 +295,11 @@ final class ExchangeInbox {
             admitElements(senderIndex, openEpoch);
             return;
         }
-        while (sender.cursor < Math.min(sender.receivedEpoch, sender.committedEpoch)) {
-            if (!hasCapacityForNextEpoch(sender)) {
+        long lastEpoch = Math.min(sender.receivedEpoch, sender.committedEpoch);
+        while (sender.cursor < lastEpoch && (cutEpoch == 0 || sender.cursor < cutEpoch - 1)) {
+            // A task may withhold its capacity until a checkpoint, for which a cut cannot wait. The grants bound its
+            // input.
+            if (openEpoch != cutEpoch && !hasCapacityForNextEpoch(sender)) {
                 isAtLimit = true;
                 return;
             }

@@ -20,7 +20,7 @@ final class PeerStream {
     private final String peerName;
     private final int peerIndex;
     private final LongSupplier getCommittedCursor;
-    private final LongSupplier getCommittedEpoch;
+    private final CommitNotices notices;
     private final boolean retainsElements;
     private final Consumer<StreamElement> receiver;
 
@@ -38,7 +38,7 @@ final class PeerStream {
             int exchangeIndex,
             int peerIndex,
             LongSupplier getCommittedCursor,
-            LongSupplier getCommittedEpoch,
+            CommitNotices notices,
             Consumer<StreamElement> receiver) {
         int attempt = Math.max(assignment.getStartAttempt(workerIndex), assignment.getStartAttempt(peerIndex));
         this.transport = transport;
@@ -46,7 +46,7 @@ final class PeerStream {
         this.peerName = assignment.workers().get(peerIndex).endpoint().name();
         this.peerIndex = peerIndex;
         this.getCommittedCursor = getCommittedCursor;
-        this.getCommittedEpoch = getCommittedEpoch;
+        this.notices = notices;
         this.retainsElements = assignment.lanes() != null;
         this.receiver = receiver;
     }
@@ -59,7 +59,8 @@ final class PeerStream {
                 element,
                 peerIndex,
                 getCommittedCursor.getAsLong(),
-                getCommittedEpoch.getAsLong());
+                notices.getCommittedEpoch(),
+                notices.hasRemoteOutput());
         if (retainsElements) {
             uncommittedElements.addLast(element);
         }
@@ -102,6 +103,7 @@ final class PeerStream {
         confirmFrames(frame.receivedFrameCount());
         if (frame.sequenceNumber() == receivedFrameCount) {
             receivedFrameCount++;
+            notices.setPeerOutput(peerIndex, frame.hasRemoteOutput());
             receiver.accept(frame.element());
         }
     }

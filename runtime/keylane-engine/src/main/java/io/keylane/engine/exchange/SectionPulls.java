@@ -20,16 +20,13 @@ final class SectionPulls implements SectionReader.Receiver {
     /** The leader announces each aligned epoch only with its trigger. In a series of them, the frames must not stop in between. */
     private static final int PUSHED_EPOCHS_AFTER_ALIGNMENT = 4;
 
-    private static final long REMOTE_OUTPUT_NANOS = 1_000_000_000;
-
-    private final EventLoop loop;
     private final int attempt;
     private final int workerIndex;
     private final ExchangeInbox inbox;
+    private final CommitNotices notices;
     private final IntFunction<PeerStream> getFrameStream;
     private final List<SectionStream> streams;
     private final ReceiverWaits waits;
-    private long remoteOutputDeadlineNanos;
 
     /** {@code receiver} gets the elements of each sender in order, and the sender's index. */
     SectionPulls(
@@ -37,9 +34,10 @@ final class SectionPulls implements SectionReader.Receiver {
             ControlMessage.Assignment assignment,
             int workerIndex,
             ExchangeInbox inbox,
+            CommitNotices notices,
             IntFunction<PeerStream> getFrameStream,
             ObjIntConsumer<StreamElement> receiver) {
-        this.loop = loop;
+        this.notices = notices;
         this.attempt = assignment.attempt();
         this.workerIndex = workerIndex;
         this.inbox = inbox;
@@ -51,7 +49,6 @@ final class SectionPulls implements SectionReader.Receiver {
                         element -> receiver.accept(element, peerIndex)))
                 .toList();
         waits = new ReceiverWaits(loop, streams.size());
-        remoteOutputDeadlineNanos = loop.getNanos();
         alignEpochs(assignment.parent().epoch() + 1);
     }
 
@@ -82,10 +79,6 @@ final class SectionPulls implements SectionReader.Receiver {
         streams.forEach(stream -> stream.releaseElements(epoch));
     }
 
-    void recordRemoteOutput() {
-        remoteOutputDeadlineNanos = loop.getNanos() + REMOTE_OUTPUT_NANOS;
-    }
-
     @Override
     public long getReceivedEpoch(int senderIndex) {
         return getStream(senderIndex).getReceivedEpoch();
@@ -104,7 +97,7 @@ final class SectionPulls implements SectionReader.Receiver {
 
     @Override
     public boolean hasRemoteOutput() {
-        return remoteOutputDeadlineNanos - loop.getNanos() > 0;
+        return notices.hasRemoteOutput();
     }
 
     @Override
@@ -113,6 +106,7 @@ final class SectionPulls implements SectionReader.Receiver {
         if (getStream(senderIndex).needsSection(epoch)) {
             ExchangeSection section = ExchangeSection.decodeSection(bytes, epoch);
             getFrameStream.apply(senderIndex).confirmFrames(section.receipt().frameCount());
+            notices.setPeerOutput(senderIndex, section.receipt().hasRemoteOutput());
             waits.recordReceipt(senderIndex, section.receipt());
             getStream(senderIndex).receiveSection(section.element());
         }

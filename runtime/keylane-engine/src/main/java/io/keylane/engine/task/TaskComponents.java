@@ -139,6 +139,11 @@ final class TaskComponents {
         }
 
         @Override
+        public void handleExchangeOutput(int senderIndex) {
+            listener.recordExchangeOutput(senderIndex);
+        }
+
+        @Override
         public void handleReleasedReads() {
             loop.execute(onProgress);
         }

@@ -21,6 +21,9 @@ public interface TaskListener {
     /** Reports that the running source record has sent a record to a keyed operator of any task, or directly to a sink. */
     default void countSourceEffect(int encodedPartition, long offset) {}
 
+    /** Reports that a record from the exchange has produced output. */
+    default void recordExchangeOutput(int senderIndex) {}
+
     /** Reports that the task has finished {@code byteCount} further {@link PendingBytes} of one flow from one worker. */
     void returnInputCredit(int flowIndex, int senderIndex, long byteCount);
 

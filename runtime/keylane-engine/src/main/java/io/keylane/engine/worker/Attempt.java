@@ -48,6 +48,7 @@ final class Attempt {
 
     private final boolean isWarmUp;
     private final EpochClock clock;
+    private final CutTrigger cuts;
     private long triggeredEpoch;
     private long completedEpoch;
     private long reportNumber;
@@ -97,6 +98,7 @@ final class Attempt {
         reporter = new AttemptReporter(this, components, context.job());
         completedEpoch = assignment.parent().epoch();
         triggeredEpoch = completedEpoch;
+        cuts = new CutTrigger(context.environment().getMainLoop(), getExchange(0));
         clock = new EpochClock(
                 context.environment().getMainLoop(), () -> triggeredEpoch, () -> completedEpoch, this::triggerEpochs);
     }
@@ -180,6 +182,7 @@ final class Attempt {
             reportNumber = Math.max(reportNumber, directive.reportNumber());
             onReportChanged.run();
         }
+        cuts.setSchedule(newest.schedule(), triggeredEpoch);
         if (directive.permitsLaneCommits()) {
             components.commits.permitCommits();
         }
@@ -223,8 +226,9 @@ final class Attempt {
         }
     }
 
-    private void triggerEpochs(long epoch) {
-        if (epoch > triggeredEpoch) {
+    private void triggerEpochs(long dueEpoch) {
+        if (dueEpoch > triggeredEpoch) {
+            long epoch = cuts.extendTrigger(triggeredEpoch, dueEpoch);
             components.phases.recordTrigger(triggeredEpoch + 1, epoch);
             triggeredEpoch = epoch;
             getExchange(0).setBacklog(reporter.hasTaskInState(SourceState.BACKLOG));
@@ -282,6 +286,10 @@ final class Attempt {
         return components.lane.getAttempt();
     }
 
+    int getWorkerIndex() {
+        return workerIndex;
+    }
+
     long getTriggeredEpoch() {
         return triggeredEpoch;
     }
@@ -323,6 +331,7 @@ final class Attempt {
     int close(Runnable onTaskClosed) {
         isClosed = true;
         clock.setSchedule(null);
+        cuts.cancelTimeout();
         components.close(onTaskClosed);
         return components.tasks.size();
     }

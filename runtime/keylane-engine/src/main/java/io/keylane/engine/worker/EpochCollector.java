@@ -205,7 +205,8 @@ final class EpochCollector {
             Segment first = segments.get(0);
             byte[] outbox = LaneSections.prependTo(first.outbox(), closed.sections());
             if (commits.isPermitted()) {
-                outbox = new CommitRecord(acknowledgment, commits.listPendingJobWideEpochs(), lastOutputEpoch).prependTo(outbox);
+                outbox = new CommitRecord(acknowledgment, commits.listPendingJobWideEpochs(), lastOutputEpoch)
+                        .prependTo(outbox);
             }
             segments.set(0, new Segment(first.shard(), first.entries(), outbox));
         }

@@ -24,6 +24,7 @@ final class TaskEventRelay implements TaskListener {
     private final int localIndex;
     private final int exchangeIndex;
     private final @Nullable EffectCounts effectCounts;
+    private boolean hasRemoteOutput;
 
     TaskEventRelay(TaskGroup group, Attempt attempt, int localIndex, int exchangeIndex, boolean isLogged) {
         effectCounts = isLogged ? new EffectCounts() : null;
@@ -56,6 +57,11 @@ final class TaskEventRelay implements TaskListener {
     }
 
     @Override
+    public void recordExchangeOutput(int senderIndex) {
+        hasRemoteOutput |= senderIndex != attempt.getWorkerIndex();
+    }
+
+    @Override
     public void returnInputCredit(int flowIndex, int senderIndex, long byteCount) {
         executeUnlessClosed(() -> getExchange().returnInputCredit(localIndex, flowIndex, senderIndex, byteCount));
     }
@@ -73,6 +79,10 @@ final class TaskEventRelay implements TaskListener {
     @Override
     public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
         attempt.getPhases().recordStep(PhaseRecorder.Step.DRAINED, checkpoint.epoch());
+        if (hasRemoteOutput && effectCounts != null) {
+            hasRemoteOutput = false;
+            executeUnlessClosed(() -> getExchange().recordRemoteOutput());
+        }
         int outboxBytes = checkpoint.outbox().length;
         if (outboxBytes >= MIN_OFFLOADED_BYTES && outboxBytes <= MAX_OFFLOADED_BYTES) {
             executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint.withStoredOutbox()));

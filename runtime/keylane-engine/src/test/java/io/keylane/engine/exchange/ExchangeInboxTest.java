@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.source.WatermarkEncoding;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
@@ -66,6 +67,52 @@ final class ExchangeInboxTest implements ExchangeReceiver {
 
         closeEpoch(REMOTE, 3, createChunk(3));
         assertThat(events).containsExactly("barrier 2", "chunk in 3", "chunk in 3", "barrier 3");
+    }
+
+    @Test
+    void admitsExactlyThePreviousEpochIntoCut() {
+        inbox.setLimit(0, 0, Long.MAX_VALUE);
+        inbox.prepareCut(3);
+        closeEpoch(LOCAL, 2);
+        closeEpoch(LOCAL, 3);
+        closeEpoch(REMOTE, 2, createChunk(2));
+        closeEpoch(REMOTE, 3, createChunk(3));
+        assertThat(events).containsExactly("barrier 2");
+
+        inbox.raiseCommittedEpoch(REMOTE, 3);
+
+        assertThat(events).containsExactly("barrier 2", "chunk in 3", "barrier 3", "chunk in 4");
+        assertThat(inbox.takeClosedEpoch().kind()).isEqualTo(EpochKind.LANE);
+        ClosedEpoch cut = inbox.takeClosedEpoch();
+        assertThat(cut.kind()).isEqualTo(EpochKind.CUT);
+        assertThat(cut.cursorLags()).containsExactly(0, 1);
+    }
+
+    @Test
+    void makesNoCutAfterAdmissionOfLaterEpoch() {
+        closeEpoch(REMOTE, 2);
+        closeEpoch(REMOTE, 3, createChunk(3));
+        inbox.raiseCommittedEpoch(REMOTE, 3);
+        inbox.prepareCut(3);
+        closeEpoch(LOCAL, 2);
+        closeEpoch(LOCAL, 3);
+
+        inbox.takeClosedEpoch();
+        assertThat(inbox.takeClosedEpoch().kind()).isEqualTo(EpochKind.LANE);
+    }
+
+    @Test
+    void closesAbandonedCutAsLaneEpoch() {
+        inbox.prepareCut(3);
+        closeEpoch(LOCAL, 2);
+        closeEpoch(LOCAL, 3);
+        inbox.takeClosedEpoch();
+
+        inbox.prepareCut(0);
+
+        ClosedEpoch closed = inbox.takeClosedEpoch();
+        assertThat(closed.kind()).isEqualTo(EpochKind.LANE);
+        assertThat(closed.cursorLags()).containsExactly(0, 2);
     }
 
     private void closeEpoch(int senderIndex, long epoch, RecordChunk... chunks) {

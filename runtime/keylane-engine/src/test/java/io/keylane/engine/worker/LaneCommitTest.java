@@ -7,6 +7,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.LaneSchedule;
 import io.keylane.protocol.format.CommitRecord;
+import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
@@ -145,6 +146,59 @@ class LaneCommitTest {
 
         assertThat(findRequest(5).verificationToken()).isZero();
         assertThat(findRequest(10).verificationToken()).isEqualTo(77);
+    }
+
+    @Test
+    void appliesAllEarlierRecordsByCut() {
+        scheduleCut(20, 20);
+        while (getReport(0).triggeredEpoch() < 20) {
+            job.appendRecords(1);
+            cluster.runFor(Duration.ofMillis(1));
+        }
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(findAcknowledgment(0, 20).kind()).isEqualTo(EpochKind.CUT);
+        assertThat(findAcknowledgment(1, 20).kind()).isEqualTo(EpochKind.CUT);
+        long offset = findAcknowledgment(0, 20).positions().get(0).offset();
+        assertThat(findAcknowledgment(0, 19).positions().get(0).offset()).isEqualTo(offset);
+        assertThat((long) countPublishedRecords()).isEqualTo(offset).isLessThan(job.readRecordCount);
+    }
+
+    @Test
+    void closesLaneEpochIfAnotherLaneIsLateForCut() {
+        scheduleCut(20, 1000);
+        cluster.runUntil(() -> getReport(1).triggeredEpoch() > 10, SETTLE_TIME);
+        cluster.getNetwork().isolateNode("worker-1");
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(findAcknowledgment(0, 20).kind()).isEqualTo(EpochKind.LANE);
+        assertThat(getReport(0).committedEpoch()).isGreaterThan(30);
+    }
+
+    @Test
+    void makesNoCutOfWhichItLearnsTooLate() {
+        startSchedule(19);
+        cluster.runFor(SETTLE_TIME);
+        scheduleCut(20, 1000);
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(findAcknowledgment(0, 20).kind()).isEqualTo(EpochKind.LANE);
+    }
+
+    private void scheduleCut(long cutEpoch, long epochLimit) {
+        coordinator.schedule = new LaneSchedule(
+                Duration.ofMillis(50).toNanos(),
+                MAX_OPEN_EPOCH_COUNT,
+                epochLimit,
+                cutEpoch,
+                Duration.ofMillis(200).toNanos());
+    }
+
+    private EpochAcknowledgment findAcknowledgment(int workerIndex, long epoch) {
+        return getReport(workerIndex).acknowledgments().stream()
+                .filter(acknowledgment -> acknowledgment.epoch() == epoch)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void startSchedule(long epochLimit) {

@@ -185,7 +185,8 @@ class WorkerTest {
         // A source waits for a first frame of each peer. This one lets worker-0 send records before the assignment.
         ExchangeMessage.Frame first = frames.get(0);
         var peer = new ExchangeMessage.Sender(first.sender().jobId(), 1, 1, 0);
-        network.deliverMessage("worker-1", "worker-0", new ExchangeMessage.Frame(peer, 0, 0, first.element(), 0, 0, 0));
+        network.deliverMessage(
+                "worker-1", "worker-0", new ExchangeMessage.Frame(peer, 0, 0, first.element(), 0, 0, 0, false));
         cluster.runFor(SETTLE_TIME);
         assertThat(frames).hasSizeGreaterThan(1);
         network.healPartitions();

@@ -58,6 +58,7 @@ public sealed interface ExchangeMessage extends Message {
      * @param receivedFrameCount the frames that the sender has received from the receiver of this one
      * @param committedCursor the receiver's last epoch whose records the sender has committed; 0 if all epochs are aligned
      * @param committedEpoch the last epoch that the sender has committed by its own quorum, or 0
+     * @param hasRemoteOutput whether records of other lanes produce output at the sender, which then waits for each commit of the receiver
      */
     record Frame(
             Sender sender,
@@ -66,6 +67,7 @@ public sealed interface ExchangeMessage extends Message {
             StreamElement element,
             int receiverIndex,
             long committedCursor,
-            long committedEpoch)
+            long committedEpoch,
+            boolean hasRemoteOutput)
             implements ExchangeMessage {}
 }

@@ -337,6 +337,9 @@ public sealed interface StorageMessage extends Message {
      */
     record SectionPosition(int shard, long afterEpoch, CheckpointId floor) {}
 
+    /** States that {@code shard} has committed {@code commit}, ahead of its next {@link StageRequest}. It has no response. */
+    record CommitNotice(Client client, int shard, CheckpointId commit) implements StorageMessage {}
+
     record Section(int shard, long epoch, byte[] bytes) {}
 
     /**

@@ -95,6 +95,7 @@ final class SectionPage {
         }
     }
 
+    @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no iterator.
     private byte @Nullable [] findSection(LogReader reader, List<Part> parts, int receiverIndex) {
         Iterator<Part> iterator = parts.iterator();
         // A large outbox is never whole in memory.
