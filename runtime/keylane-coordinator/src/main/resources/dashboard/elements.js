@@ -86,7 +86,7 @@ export function createSentence(text) {
 }
 
 /** Replaces a table's rows. `columns` maps each heading to a function of the item. Only sentences wrap. */
-export function renderTable(id, items, columns, hasProblem) {
+export function renderTable(id, items, columns, hasProblem, emptyText = "None") {
   const headings = Object.keys(columns).map((heading) => createElement("th", {}, heading));
   const rows = items.map((item) =>
     createElement(
@@ -98,7 +98,7 @@ export function renderTable(id, items, columns, hasProblem) {
   renderChildren(
     id,
     items.length === 0
-      ? createElement("tr", {}, createElement("th", {}, "None"))
+      ? createElement("tr", {}, createElement("th", {}, emptyText))
       : createElement("tr", {}, ...headings),
     ...rows,
   );

@@ -15,12 +15,19 @@ const REFRESH_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
 const MAX_DATA_AGE_MILLIS = 3000;
 const MAX_INCIDENT_COUNT = 20;
+const KEY_REPORT_MILLIS = 4000;
 const TOKEN_KEY = "keylane-token";
 
 const getElement = (id) => document.getElementById(id);
 
 /** The time of the data on the page, or null. */
 let dataEpochMillis = null;
+
+/** The status on the page, or null. */
+let lastStatus = null;
+
+/** Until this time, the tasks of a new attempt may not have reported their keys. */
+let keyReportEpochMillis = 0;
 
 /** Returns `aliveText` for a node that has reported recently. */
 function describeLiveness(node, aliveText) {
@@ -70,11 +77,15 @@ function renderHeader({ jobs, status, samples }) {
   showDiagnosis(status.diagnosis);
 }
 
-function renderFigures({ diagnosis, findings, measurements, output_age_millis }) {
+function renderFigures({ diagnosis, findings, measurements, output_age_millis, worker_latencies }) {
+  const slowest = worker_latencies[0];
   const figures = {
     "Age of the visible output": formatDuration(output_age_millis),
     "Input, records/s": formatNumber(toKnownValue(measurements.records_per_second)),
     "Unread records": formatNumber(toKnownValue(measurements.source_lag)),
+    "Slowest worker": createSentence(
+      slowest ? `${slowest.worker}: ${formatDuration(slowest.long_phase_millis)} in ${slowest.long_phase}` : "n/a",
+    ),
   };
   renderChildren(
     "figures",
@@ -90,7 +101,35 @@ function renderFigures({ diagnosis, findings, measurements, output_age_millis })
   );
 }
 
+function renderLatencies({ findings, worker_latencies }) {
+  renderTable(
+    "latencies",
+    worker_latencies,
+    {
+      Worker: (latency) => latency.worker,
+      Total: (latency) => latency.total_millis,
+      "Epoch close": ({ phases }) => phases.close_millis,
+      Barrier: ({ phases }) => phases.barrier_millis,
+      Alignment: ({ phases }) => phases.alignment_millis,
+      Drain: ({ phases }) => phases.drain_millis,
+      Staging: ({ phases }) => phases.staging_millis,
+      Commit: ({ phases }) => phases.commit_millis,
+      Publication: ({ phases }) => phases.publication_millis,
+    },
+    (latency) => findings.some(({ cause, nodes }) => cause === "WORKER_SLOW" && nodes.includes(latency.worker)),
+    "n/a",
+  );
+}
+
 function renderJobTables({ status, checkpoints }) {
+  if (lastStatus !== null && lastStatus.attempt !== status.attempt) {
+    keyReportEpochMillis = Date.now() + KEY_REPORT_MILLIS;
+  }
+  const areKeysKnown = status.measurements.records_per_second >= 0 && Date.now() >= keyReportEpochMillis;
+  getElement("keys-note").textContent = areKeysKnown || status.keys.length === 0 ? "" : "Further keys: n/a";
+  const omittedCount = status.incidents.length - MAX_INCIDENT_COUNT;
+  getElement("incidents-note").textContent =
+    omittedCount > 0 ? `${omittedCount} earlier ones are in keylane status --json` : "";
   renderTable(
     "keys",
     status.keys,
@@ -105,6 +144,7 @@ function renderJobTables({ status, checkpoints }) {
       "Drain, ms": (key) => key.drain_millis,
     },
     (key) => key.is_slow,
+    areKeysKnown ? "None" : "n/a",
   );
   renderTable(
     "checkpoints",
@@ -197,15 +237,26 @@ async function refreshPage() {
   renderHeader(data);
   renderFigures(data.status);
   renderJobTables(data);
+  renderLatencies(data.status);
   renderNodeTables(data.status);
+  lastStatus = data.status;
   renderChildren("graph", createGraph(data.graph));
   renderChildren("charts", ...createCharts(data.samples));
   getElement("content").hidden = false;
 }
 
+/** A relay accepts a request, and then waits for the leader. */
+function describeError(error) {
+  if (error.name === "TimeoutError" && lastStatus !== null) {
+    return `coordinator '${lastStatus.leader}' does not answer through ${location.host}`;
+  }
+  return error instanceof TypeError || error.name === "TimeoutError"
+    ? `${location.host} does not answer`
+    : error.message;
+}
+
 function markStale(error) {
-  const isUnreachable = error instanceof TypeError || error.name === "TimeoutError";
-  showDiagnosis(`No data: ${isUnreachable ? `${location.host} does not answer` : error.message}`);
+  showDiagnosis(`No data: ${describeError(error)}`);
   getElement("content").classList.add("stale");
   if (dataEpochMillis !== null) {
     const age = formatDuration(Date.now() - dataEpochMillis);

@@ -116,7 +116,8 @@ final class LaggingPartitionTest {
         boolean isFirst = workers.indexOf(worker) == 0;
         var figures = new Measurements(10_000, isFirst ? sourceLag : 0, 0, 0, 0, 0, 0, 0.5);
         sendMessage(
-                worker, new WorkerStatistics(worker.jobName, List.of(), figures, List.of(), Long.MAX_VALUE, Map.of()));
+                worker,
+                new WorkerStatistics(worker.jobName, List.of(), figures, List.of(), Long.MAX_VALUE, Map.of(), null));
         var sample = new ProcessorSample(isFirst ? pausedFraction : 0, 1, 0, 4);
         sendMessage(worker, new HealthReport(worker.jobName, worker.incarnation, 0, List.of(), sample, 4));
         if (hotRecordsPerSecond > 0) {

@@ -161,7 +161,8 @@ final class WorkerStatusTest {
                 new GraphVertex("EventTime", "", List.of(0)));
         var figures = new Measurements(500, sourceLag, 0, 0, 0, 0, 0, 0.5);
         workers.forEach(worker -> sendMessage(
-                worker, new WorkerStatistics(worker.jobName, graph, figures, List.of(), Long.MAX_VALUE, Map.of())));
+                worker,
+                new WorkerStatistics(worker.jobName, graph, figures, List.of(), Long.MAX_VALUE, Map.of(), null)));
     }
 
     private void sendSample(ScriptedWorker worker, ProcessorSample sample) {

@@ -133,6 +133,8 @@ class MonitoringIT extends AccountClusterFixture {
         waitForText(browser, "graph", "keyed " + AccountJob.OPERATOR);
         waitForText(browser, "replicas", "storage-2");
         waitForText(browser, "checkpoints", "completed");
+        waitForText(browser, "latencies", "worker-0");
+        assertThat(runCommand("status").output()).contains("Slowest worker", "until an epoch closes");
         waitForText(browser, "jobs", AccountJob.NAME);
         Keylane.waitUntil("throughput is plotted", () -> browser.executeScript(
                         "return document.querySelector('.chart path').getBBox().width > 0")
@@ -187,7 +189,9 @@ class MonitoringIT extends AccountClusterFixture {
             String address = browser.getCurrentUrl();
             browser.executeScript("window.fetch = () => new Promise(() => {})");
             waitForText(browser, "summary", "state unknown");
-            browser.switchTo().newWindow(WindowType.TAB).get(address);
+            assertThat(readText(browser, "diagnosis")).as("dashboard-18").contains("coordinator 'coordinator-");
+            // dashboard-20: the relay's root also serves the page.
+            browser.switchTo().newWindow(WindowType.TAB).get(address.replace(DashboardAssets.PAGE_PATH, "/"));
             waitForText(browser, "summary", "RUNNING");
             cluster.killNode("coordinator-0");
             cluster.killNode("coordinator-1");

@@ -9,6 +9,7 @@ import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.TaskStatus;
+import io.keylane.coordinator.admin.WorkerLatency;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.storage.testing.SimulatedDisk;
@@ -71,6 +72,36 @@ class DiagnosisScenarioTest extends Scenario {
         }
         assertCause(Cause.WORKER_EXCLUDED, "worker-1");
         assertThat(getStatus().diagnosis()).contains("of the others' speed");
+    }
+
+    /** dashboard-15 */
+    @Test
+    void namesWorkerThatIsPausedHalfOfTheTime() {
+        assertThat(getStatus().workerLatencies()).hasSameSizeAs(cluster.getWorkers());
+
+        for (int period = 0; period < 10; period++) {
+            getWorker(1).setPaused(true);
+            runWithInput(Duration.ofMillis(150 + 100 * (period % 4)));
+            getWorker(1).setPaused(false);
+            runWithInput(Duration.ofMillis(450 - 100 * (period % 4)));
+        }
+
+        WorkerLatency slowest = getStatus().workerLatencies().get(0);
+        assertThat(slowest.worker()).isEqualTo("worker-1");
+        assertThat(slowest.longPhase()).isEqualTo("epoch close");
+        assertCause(Cause.WORKER_SLOW, "worker-1");
+        runForSeconds(6);
+        assertThat(getStatus().findings()).extracting(Finding::cause).doesNotContain(Cause.WORKER_SLOW);
+    }
+
+    /** dashboard-20 */
+    @Test
+    void reportsEndOfInputOnlyWhenOutageWouldBeKnown() {
+        cluster.getSimulation().runFor(Duration.ofMillis(2500));
+        assertThat(getStatus().diagnosis()).isEqualTo("Healthy: 0 records/s");
+
+        cluster.getSimulation().runFor(Duration.ofSeconds(5));
+        assertThat(getStatus().diagnosis()).isEqualTo("Healthy: no new input");
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.keylane.coordinator.admin.Finding.Cause;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
+import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
@@ -131,6 +132,42 @@ class LostNodeStatusScenarioTest extends Scenario {
                 .filteredOn(incident -> incident.cause() == Incident.Cause.CONNECTOR_UNREACHABLE)
                 .singleElement()
                 .satisfies(outage -> assertThat(outage.epochMillis()).isCloseTo(startMillis, within(1000L)));
+    }
+
+    /** dashboard-16 */
+    @Test
+    void datesConnectorOutageAfterEarlierLossOfStorage() {
+        cluster.getStorageNodes().subList(1, 3).forEach(Host::kill);
+        runWithInput(Duration.ofSeconds(20));
+        long startMillis =
+                SimulatedNode.START_EPOCH_MILLIS + cluster.getSimulation().getNanos() / 1_000_000;
+
+        runWithInput(Duration.ofSeconds(2));
+        cluster.getDestination().setOutage("Kafka at broker:9092 is unreachable");
+        runWithInput(Duration.ofSeconds(3));
+        cluster.getDestination().setOutage("");
+        cluster.startHosts();
+        runWithInput(Duration.ofSeconds(10));
+
+        assertThat(getStatus().incidents())
+                .filteredOn(incident -> incident.cause() == Incident.Cause.CONNECTOR_UNREACHABLE)
+                .singleElement()
+                .satisfies(outage -> assertThat(outage.epochMillis()).isCloseTo(startMillis, within(2000L)));
+    }
+
+    /** dashboard-19 */
+    @Test
+    void listsLostWorkerAfterLeaderChange() {
+        getWorker(1).kill();
+        runWithInput(Duration.ofSeconds(5));
+
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(5));
+
+        assertThat(getStatus().workers())
+                .filteredOn(worker -> !worker.isPossiblyAlive())
+                .singleElement()
+                .satisfies(worker -> assertThat(worker.name()).isEqualTo("worker-1"));
     }
 
     @Test

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputAgeMillis the time since the trigger of the newest checkpoint whose output is visible; null before the first
  * @param findings all that apply, the most severe first; never empty
  * @param erasures the incomplete and the recent ones, oldest first
+ * @param workerLatencies of the workers that have published in the last seconds, the slowest first
  */
 public record StatusResponse(
         String job,
@@ -57,22 +58,63 @@ public record StatusResponse(
         @Nullable Long outputAgeMillis,
         List<TaskStatus> busiestTasks,
         List<Finding> findings,
-        List<ErasureStatus> erasures) {
+        List<ErasureStatus> erasures,
+        List<WorkerLatency> workerLatencies) {
 
     public StatusResponse withFigures(
             Measurements newMeasurements,
             List<KeyStatus> newKeys,
             @Nullable Long newOutputAgeMillis,
             List<TaskStatus> newTasks) {
-        return copyStatus(diagnosis, newMeasurements, newKeys, newOutputAgeMillis, newTasks, findings, erasures);
+        return copyStatus(
+                diagnosis,
+                newMeasurements,
+                newKeys,
+                newOutputAgeMillis,
+                newTasks,
+                findings,
+                erasures,
+                workers,
+                workerLatencies);
     }
 
     public StatusResponse withDiagnosis(String newDiagnosis, List<Finding> newFindings) {
-        return copyStatus(newDiagnosis, measurements, keys, outputAgeMillis, busiestTasks, newFindings, erasures);
+        return copyStatus(
+                newDiagnosis,
+                measurements,
+                keys,
+                outputAgeMillis,
+                busiestTasks,
+                newFindings,
+                erasures,
+                workers,
+                workerLatencies);
     }
 
     public StatusResponse withErasures(List<ErasureStatus> newErasures) {
-        return copyStatus(diagnosis, measurements, keys, outputAgeMillis, busiestTasks, findings, newErasures);
+        return copyStatus(
+                diagnosis,
+                measurements,
+                keys,
+                outputAgeMillis,
+                busiestTasks,
+                findings,
+                newErasures,
+                workers,
+                workerLatencies);
+    }
+
+    public StatusResponse withWorkers(List<WorkerStatus> newWorkers, List<WorkerLatency> newLatencies) {
+        return copyStatus(
+                diagnosis,
+                measurements,
+                keys,
+                outputAgeMillis,
+                busiestTasks,
+                findings,
+                erasures,
+                newWorkers,
+                newLatencies);
     }
 
     private StatusResponse copyStatus(
@@ -82,7 +124,9 @@ public record StatusResponse(
             @Nullable Long newOutputAgeMillis,
             List<TaskStatus> newTasks,
             List<Finding> newFindings,
-            List<ErasureStatus> newErasures) {
+            List<ErasureStatus> newErasures,
+            List<WorkerStatus> newWorkers,
+            List<WorkerLatency> newLatencies) {
         return new StatusResponse(
                 job,
                 jobState,
@@ -98,7 +142,7 @@ public record StatusResponse(
                 movingShardCount,
                 failure,
                 restartCount,
-                workers,
+                newWorkers,
                 storageNodes,
                 newDiagnosis,
                 newMeasurements,
@@ -110,7 +154,8 @@ public record StatusResponse(
                 newOutputAgeMillis,
                 newTasks,
                 newFindings,
-                newErasures);
+                newErasures,
+                newLatencies);
     }
 
     /** Returns whether {@code underReplicatedShardCount} lacks the report of a storage node. */

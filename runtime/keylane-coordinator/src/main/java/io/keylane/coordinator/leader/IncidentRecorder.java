@@ -43,12 +43,18 @@ final class IncidentRecorder {
         }
     }
 
+    /** A worker reports an outage after 2 s without an answer. */
+    private static final long MAX_OUTAGE_DETECTION_MILLIS = 2500;
+
     private final LeaderContext context;
     private final Queue<Change> pendingChanges = new ArrayDeque<>();
     private final Map<String, Boolean> availabilityByNode = new HashMap<>();
 
     /** The output time of {@link #trackConnectorOutage} at the previous sample. */
     private long previousOutputMillis = Long.MAX_VALUE;
+
+    /** No outage of a connector for all workers has begun before this time, as far as this leader knows. */
+    private long reachableEpochMillis;
 
     /** Null if the job did not run at this leadership's start. */
     private @Nullable Election election;
@@ -135,9 +141,14 @@ final class IncidentRecorder {
                         "",
                         StoredIncident.Cause.CONNECTOR_UNREACHABLE,
                         workers.get(0).connectorOutage(),
-                        outputMillis == 0 ? nowMillis : Math.min(outputMillis, nowMillis),
+                        // Another incident may have stopped the output earlier.
+                        outputMillis == 0
+                                ? nowMillis
+                                : Math.min(Math.max(outputMillis, reachableEpochMillis), nowMillis),
                         0,
                         StoredIncident.UNFINISHED_GAP));
+            } else {
+                reachableEpochMillis = nowMillis - MAX_OUTAGE_DETECTION_MILLIS;
             }
         } else if (hasNewOutput
                 // A process that has just started has not yet noticed the outage.

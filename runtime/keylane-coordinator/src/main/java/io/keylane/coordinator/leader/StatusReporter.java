@@ -99,6 +99,7 @@ final class StatusReporter {
                     null,
                     List.of(),
                     List.of(new Finding(Finding.Cause.STARTING, List.of(), reason)),
+                    List.of(),
                     List.of());
         }
         Failure storedFailure = job.lifecycle().failure();
@@ -134,6 +135,7 @@ final class StatusReporter {
                 job.skippedRecords(),
                 coordinators.get(),
                 null,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of());

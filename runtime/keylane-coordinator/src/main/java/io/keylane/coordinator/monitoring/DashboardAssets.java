@@ -22,10 +22,12 @@ public final class DashboardAssets {
 
     /** Passes the path and the handler of each file to {@code routes}. The sign-in form shows {@code tokenPrompt}. */
     public static void addRoutes(String tokenPrompt, BiConsumer<String, AdminHandler> routes) {
-        routes.accept(PAGE_PATH, query -> {
+        AdminHandler pageHandler = query -> {
             AdminResponse page = loadAsset("index.html", "text/html");
             return new AdminResponse(200, page.contentType(), page.body().replace("TOKEN_PROMPT", tokenPrompt));
-        });
+        };
+        routes.accept("/", pageHandler);
+        routes.accept(PAGE_PATH, pageHandler);
         routes.accept(PAGE_PATH + "/style.css", query -> loadAsset("style.css", "text/css"));
         for (String script : List.of("main.js", "elements.js", "charts.js", "graph.js")) {
             routes.accept(PAGE_PATH + "/" + script, query -> loadAsset(script, "text/javascript"));

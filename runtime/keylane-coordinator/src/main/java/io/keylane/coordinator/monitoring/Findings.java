@@ -25,9 +25,13 @@ final class Findings {
         findings.addAll(added);
     }
 
+    boolean hasOnlyDegradations() {
+        return findings.stream().allMatch(finding -> finding.cause().isDegradation());
+    }
+
     /** @param alignments the result of {@link AlignmentDiagnosis#describeAlignments} */
-    StatusResponse applyTo(StatusResponse status, String alignments) {
-        String activity = describeActivity(status.measurements());
+    StatusResponse applyTo(StatusResponse status, String alignments, boolean hasRecentInput) {
+        String activity = describeActivity(status.measurements(), hasRecentInput);
         List<Finding> sorted = findings.isEmpty()
                 ? List.of(new Finding(Finding.Cause.HEALTHY, List.of(), activity))
                 : findings.stream()
@@ -45,7 +49,7 @@ final class Findings {
         return status.withDiagnosis(String.join("; ", parts), sorted);
     }
 
-    private static String describeActivity(Measurements figures) {
+    private static String describeActivity(Measurements figures, boolean hasRecentInput) {
         if (figures.equals(Measurements.UNKNOWN)) {
             return "rate unknown";
         } else if (figures.recordsPerSecond() > 0 || figures.pendingRecordCount() > 0) {
@@ -53,6 +57,6 @@ final class Findings {
         }
         return figures.sourceLag() > 0
                 ? String.format(Locale.ROOT, "0 records/s, %,d behind", figures.sourceLag())
-                : "no new input";
+                : hasRecentInput ? "0 records/s" : "no new input";
     }
 }

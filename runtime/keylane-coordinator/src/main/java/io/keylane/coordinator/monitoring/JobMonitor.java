@@ -9,6 +9,8 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.PhaseDuration;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
+import io.keylane.coordinator.admin.WorkerLatency;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.JobRecord;
@@ -39,6 +41,7 @@ public final class JobMonitor {
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long STATISTICS_LIFETIME_NANOS = 3 * SAMPLE_INTERVAL_NANOS;
     private static final int MAX_SAMPLE_COUNT = 300;
+    private static final int OUTAGE_SAMPLE_COUNT = 4;
     private static final int MAX_KEY_COUNT = 10;
     private static final int MAX_TASK_COUNT = 5;
     private static final int MAX_UNPUBLISHED_COUNT = 1024;
@@ -54,6 +57,7 @@ public final class JobMonitor {
     private final RecentPhases recentPhases = new RecentPhases();
     private final Map<String, Received> statisticsByWorker = new TreeMap<>();
     private final StagingLatencies stagingLatencies = new StagingLatencies();
+    private final WorkerLatencies workerLatencies = new WorkerLatencies();
     private final ArrayDeque<JobSample> samples = new ArrayDeque<>();
     private final ArrayDeque<Commit> unpublishedCommits = new ArrayDeque<>();
     private List<GraphVertex> graph = List.of();
@@ -75,6 +79,7 @@ public final class JobMonitor {
 
     public void handleStatistics(String workerName, WorkerStatistics statistics) {
         statisticsByWorker.put(workerName, new Received(statistics, getNanos()));
+        workerLatencies.addSample(workerName, statistics.latency());
         graph = statistics.graph();
         maxEventTimeLeadMillis = statistics.maxEventTimeLeadMillis();
     }
@@ -162,7 +167,32 @@ public final class JobMonitor {
                     GraphVertex.listEventTimeSources(graph),
                     Duration.ofNanos(watermarkDelayNanos)));
         }
-        return findings.applyTo(status, AlignmentDiagnosis.describeAlignments(job));
+        List<WorkerLatency> latencies = workerLatencies.listLatencies(memberNames);
+        // Any other cause of a delay says more, and may make one worker slower than the others.
+        if (status.jobState() == JobState.RUNNING && findings.hasOnlyDegradations()) {
+            findings.addFinding(workerLatencies.findSlowWorker(latencies));
+        }
+        StatusResponse diagnosed =
+                findings.applyTo(status, AlignmentDiagnosis.describeAlignments(job), hasRecentInput());
+        return diagnosed.withWorkers(listWorkersWithLost(diagnosed), latencies);
+    }
+
+    /** A new leader has no session of a worker that was lost before its election. */
+    private static List<WorkerStatus> listWorkersWithLost(StatusResponse status) {
+        Stream<WorkerStatus> lostWorkers = status.findings().stream()
+                .filter(finding -> finding.cause() == Finding.Cause.WORKER_DOWN)
+                .flatMap(finding -> finding.nodes().stream())
+                .filter(name -> status.workers().stream()
+                        .noneMatch(worker -> worker.name().equals(name)))
+                .map(name -> new WorkerStatus(name, false, false, 0, 0, 0, "", false, 0));
+        return Stream.concat(status.workers().stream(), lostWorkers).toList();
+    }
+
+    /** Until a worker can have noticed an outage of its source, the input only seems to have ended. */
+    private boolean hasRecentInput() {
+        return samples.stream()
+                .skip(Math.max(0, samples.size() - OUTAGE_SAMPLE_COUNT))
+                .anyMatch(sample -> sample.measurements().recordsPerSecond() > 0);
     }
 
     /** Returns false if the sources do not know their lag. */
@@ -256,6 +286,7 @@ public final class JobMonitor {
 
     private void addSample(JobRecord job, List<WorkerObservation> workers) {
         statisticsByWorker.values().removeIf(received -> getNanos() - received.nanos() > STATISTICS_LIFETIME_NANOS);
+        workerLatencies.retainWorkers(statisticsByWorker.keySet());
         taskLoads.removeReportsBefore(getNanos() - STATISTICS_LIFETIME_NANOS);
         stagingLatencies.addSample(statisticsByWorker.values().stream()
                 .map(received -> received.statistics().stagingMillisByNode())

@@ -77,6 +77,7 @@ class DiagnosisTest {
                         null,
                         List.of(),
                         List.of(),
+                        List.of(),
                         List.of())
                 .withFigures(figures, keys, 0L, List.of());
         var findings = new Findings();
@@ -87,7 +88,7 @@ class DiagnosisTest {
                         .listFindings());
         findings.addFinding(EventTimeDiagnosis.findStuckWatermark(
                 List.of(new SourcePosition("payments", 2, "", 0, 0)), Set.of("payments"), watermarkDelay));
-        return findings.applyTo(status, "").diagnosis();
+        return findings.applyTo(status, "", false).diagnosis();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.protocol.PhaseLatency;
 import io.keylane.protocol.message.ControlMessage.EpochTimes;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The latest published epochs of all lanes of one worker process, and the meters of their phases. Thread-safe. */
 public final class EpochTrace {
@@ -71,6 +73,11 @@ public final class EpochTrace {
     private final Counter laneStarts;
     private long lastSequence;
 
+    /** By phase, the sum of its durations since {@link #takeLatency}, each weighted by the time for which its epoch was open. */
+    private final double[] weightedMicrosByPhase = new double[PHASES.size()];
+
+    private long totalOpenMicros;
+
     EpochTrace(MeterRegistry registry) {
         timersByPhase = Arrays.stream(Phase.values())
                 .map(phase -> registry.timer(PHASE_METER, "phase", phase.getLabel()))
@@ -90,7 +97,30 @@ public final class EpochTrace {
         entries.addLast(entry);
         for (Phase phase : PHASES) {
             timersByPhase.get(phase.ordinal()).record(entry.getDurationMicros(phase), TimeUnit.MICROSECONDS);
+            weightedMicrosByPhase[phase.ordinal()] += (double) openMicros * entry.getDurationMicros(phase);
         }
+        totalOpenMicros += openMicros;
+    }
+
+    /** Returns the latency of evenly arriving records in the epochs since the previous call, or null if there was none. */
+    synchronized @Nullable PhaseLatency takeLatency() {
+        PhaseLatency latency = totalOpenMicros == 0
+                ? null
+                : new PhaseLatency(
+                        computeMeanMillis(Phase.OPEN) / 2,
+                        computeMeanMillis(Phase.BARRIER),
+                        computeMeanMillis(Phase.ALIGNMENT),
+                        computeMeanMillis(Phase.DRAIN),
+                        computeMeanMillis(Phase.STAGING),
+                        computeMeanMillis(Phase.COMMIT),
+                        computeMeanMillis(Phase.PUBLICATION));
+        Arrays.fill(weightedMicrosByPhase, 0);
+        totalOpenMicros = 0;
+        return latency;
+    }
+
+    private long computeMeanMillis(Phase phase) {
+        return Math.round(weightedMicrosByPhase[phase.ordinal()] / totalOpenMicros / 1000);
     }
 
     /** Returns all entries if {@code afterSequence} is ahead of this trace, and thus from an earlier process. */

@@ -82,7 +82,8 @@ final class StatisticsSampler {
                         .limit(MAX_KEY_COUNT)
                         .toList(),
                 context.job().graphs().get(0).getMaxEventTimeLeadMillis(),
-                sampleStagingMillis());
+                sampleStagingMillis(),
+                context.trace().takeLatency());
     }
 
     private Map<String, Double> sampleStagingMillis() {

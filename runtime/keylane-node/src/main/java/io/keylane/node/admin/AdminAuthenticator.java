@@ -43,7 +43,7 @@ final class AdminAuthenticator {
             Set.of("/health", "/ready", "/metrics", "/epochs", "/dashboard/data");
 
     /** The dashboard's page and scripts are the same for all clusters. The page then asks for the token. */
-    private static final Pattern STATIC_PATH = Pattern.compile("/dashboard(/[a-z]+\\.(js|css))?");
+    private static final Pattern STATIC_PATH = Pattern.compile("/|/dashboard(/[a-z]+\\.(js|css))?");
 
     private static final int MAX_OPEN_CHALLENGE_COUNT = 4096;
 

@@ -21,6 +21,7 @@ import io.keylane.protocol.LaneTable;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.PhaseLatency;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.SkippedRecord;
@@ -334,14 +335,15 @@ public sealed interface ControlMessage extends Message {
     /** Follows each report of a worker that runs a second lane. */
     record GuestReport(WorkerReport report) implements ControlMessage {}
 
-    /** Sent to the leader each second, for display only. */
+    /** Sent to the leader each second, for display only. {@code latency} is null if no epoch was published in that second. */
     record WorkerStatistics(
             String jobName,
             List<GraphVertex> graph,
             Measurements measurements,
             List<KeyReport> keys,
             long maxEventTimeLeadMillis,
-            Map<String, Double> stagingMillisByNode)
+            Map<String, Double> stagingMillisByNode,
+            @Nullable PhaseLatency latency)
             implements ControlMessage {}
 
     /**

@@ -7,12 +7,14 @@ import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.StorageNodeStatus;
+import io.keylane.coordinator.admin.WorkerLatency;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +50,7 @@ public final class StatusCommand implements Callable<Integer> {
         if (status.outputAgeMillis() != null) {
             printField("Output age", formatDuration(status.outputAgeMillis()));
         }
+        printSlowestWorker(status);
         printField("Leader", status.leader());
         CheckpointSummary checkpoint = status.lastCheckpoint();
         if (checkpoint != null) {
@@ -103,11 +106,44 @@ public final class StatusCommand implements Callable<Integer> {
                                     task.recordsPerSecond(),
                                     Math.round(100 * task.busyFraction())));
         }
+        if (status.incidents().size() > MAX_INCIDENT_COUNT) {
+            printField(
+                    "Incident",
+                    "%d earlier ones are listed only with --json"
+                            .formatted(status.incidents().size() - MAX_INCIDENT_COUNT));
+        }
         status.incidents().stream()
                 .sorted(Comparator.comparingLong(Incident::epochMillis))
                 .skip(Math.max(0, status.incidents().size() - MAX_INCIDENT_COUNT))
                 .forEach(incident -> printField("Incident", formatIncident(incident)));
         printNodes(status);
+    }
+
+    private static void printSlowestWorker(StatusResponse status) {
+        listLatencies(status).stream()
+                .findFirst()
+                .ifPresent(latency -> printField(
+                        "Slowest worker",
+                        "%s, %d ms from read to output, %d of them in %s"
+                                .formatted(
+                                        latency.worker(),
+                                        latency.totalMillis(),
+                                        latency.longPhaseMillis(),
+                                        latency.longPhase())));
+    }
+
+    private static String formatLatency(StatusResponse status, String workerName) {
+        return listLatencies(status).stream()
+                .filter(latency -> latency.worker().equals(workerName))
+                .map(latency -> ", %d ms with %d until an epoch closes"
+                        .formatted(latency.totalMillis(), latency.phases().closeMillis()))
+                .findAny()
+                .orElse("");
+    }
+
+    /** A coordinator of an earlier release sends null. */
+    private static List<WorkerLatency> listLatencies(StatusResponse status) {
+        return Objects.requireNonNullElse(status.workerLatencies(), List.of());
     }
 
     private static void printNodes(StatusResponse status) {
@@ -119,10 +155,11 @@ public final class StatusCommand implements Callable<Integer> {
         for (var worker : status.workers()) {
             printField(
                     worker.name(),
-                    "%s, %d tasks  %s"
+                    "%s, %d tasks%s  %s"
                             .formatted(
                                     formatLiveness(worker.isAlive(), worker.isUnknown()),
                                     worker.taskCount(),
+                                    formatLatency(status, worker.name()),
                                     worker.waitReason()));
         }
         for (var node : status.storageNodes()) {
