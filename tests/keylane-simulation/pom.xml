@@ -77,6 +77,29 @@
       <groupId>io.keylane</groupId>
       <artifactId>keylane-test-support</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-worker</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <!-- For the analysis of epochs, which needs none of its dependencies. -->
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>fraud-checker</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

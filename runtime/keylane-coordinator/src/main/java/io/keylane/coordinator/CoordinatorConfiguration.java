@@ -82,7 +82,7 @@ public final class CoordinatorConfiguration {
 
     private CoordinatorConfiguration() {}
 
-    static CoordinatorSettings createSettings(Configuration configuration) {
+    public static CoordinatorSettings createSettings(Configuration configuration) {
         return new CoordinatorSettings(
                 configuration.get(CommonSettings.KEY_GROUPS).orElse(CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT),
                 configuration.get(EXPECTED_WORKERS),

@@ -189,11 +189,11 @@ public final class WorkerConfiguration {
     }
 
     /** The tasks of one thread run as one execution unit, whose batches are larger than theirs (journal/execution-units.md). */
-    static int countExecutionUnits(Configuration configuration) {
+    public static int countExecutionUnits(Configuration configuration) {
         return Math.min(configuration.get(TASKS), configuration.get(THREADS));
     }
 
-    static WorkerSettings createWorkerSettings(Configuration configuration) {
+    public static WorkerSettings createWorkerSettings(Configuration configuration) {
         long cacheBytes = configuration.get(STATE_CACHE);
         int taskCount = configuration.get(TASKS);
         if (cacheBytes / taskCount < MIN_TASK_CACHE_BYTES) {

@@ -5,6 +5,7 @@ import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.Command;
+import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -72,11 +73,16 @@ public final class SimulatedLog {
 
     /** Starts a coordinator in {@code node}, which is new or restarted, and makes it the node's message handler. */
     public Coordinator startCoordinator(SimulatedNode node, CoordinatorSettings settings) {
+        return startCoordinator(node, node, settings);
+    }
+
+    /** {@code environment} wraps {@code node}. */
+    public Coordinator startCoordinator(SimulatedNode node, Environment environment, CoordinatorSettings settings) {
         Member member = new Member(node);
         members.put(member.getName(), member);
-        Coordinator coordinator = new Coordinator(node, settings, member);
+        Coordinator coordinator = new Coordinator(environment, settings, member);
         names.stream().map(SimulatedNode::createEndpoint).forEach(node.getTransport()::registerEndpoint);
-        node.getTransport().setHandler(coordinator);
+        environment.getTransport().setHandler(coordinator);
         coordinator.start();
         return coordinator;
     }

@@ -42,6 +42,7 @@ public final class SimulatedCluster {
     private long traceHash;
     private long maxActionDelayNanos = 20_000;
     private @Nullable SimulatedLoop runningLoop;
+    private boolean defersEffects;
 
     public SimulatedCluster(long seed) {
         this.seed = seed;
@@ -79,6 +80,11 @@ public final class SimulatedCluster {
         maxActionDelayNanos = maxActionDelay.toNanos();
     }
 
+    /** Whether the actions that an action submits to other loops wait until it has spent the time that it has been charged so far. */
+    public void setDefersEffects(boolean defers) {
+        defersEffects = defers;
+    }
+
     /** Returns the time since the start. Each node's clock has its own origin. */
     public long getNanos() {
         return nowNanos;
@@ -100,7 +106,7 @@ public final class SimulatedCluster {
     }
 
     /**
-     * Makes the calling action take time: its loop's clock advances, and its loop's next action waits. Other loops see its effects at once.
+     * Makes the calling action take time: its loop's clock advances, and its loop's next action waits. Other loops see its effects at once, unless they are {@linkplain #setDefersEffects deferred}.
      *
      * @param computeEndNanos maps the time since the start that the action has reached to a later one
      */
@@ -137,8 +143,17 @@ public final class SimulatedCluster {
         return true;
     }
 
-    void setRunningLoop(SimulatedLoop loop) {
+    void setRunningLoop(@Nullable SimulatedLoop loop) {
         runningLoop = loop;
+    }
+
+    /** Returns by how much the running action is ahead of the cluster's time, if effects are deferred. */
+    long getEffectDelayNanos() {
+        return defersEffects && runningLoop != null ? runningLoop.getBusyNanos() : 0;
+    }
+
+    boolean isRunning(SimulatedLoop loop) {
+        return loop == runningLoop;
     }
 
     /** Returns whether the last process of {@code name} has ended while its machine still answers. */

@@ -35,12 +35,15 @@ final class SimulatedLoop implements EventLoop {
 
     @Override
     public long getNanos() {
-        return node.getNanos() + getBusyNanos();
+        return node.getNanos() + Math.max(getBusyNanos(), cluster.getEffectDelayNanos());
     }
 
     @Override
     public void execute(Runnable action) {
-        if (!isShutDown && !node.isCrashed()) {
+        long delayNanos = cluster.isRunning(this) ? 0 : cluster.getEffectDelayNanos();
+        if (delayNanos > 0) {
+            cluster.schedule(delayNanos, () -> execute(action));
+        } else if (!isShutDown && !node.isCrashed()) {
             actions.add(action);
             scheduleWakeUp();
         }
@@ -54,7 +57,7 @@ final class SimulatedLoop implements EventLoop {
     @Override
     public ScheduledAction schedule(long delayNanos, Runnable action) {
         DelayedAction delayed = new DelayedAction();
-        cluster.schedule(delayNanos, () -> {
+        cluster.schedule(Math.max(delayNanos, delayNanos + cluster.getEffectDelayNanos()), () -> {
             if (!delayed.isCancelled) {
                 execute(() -> {
                     if (!delayed.isCancelled && !isShutDown) {
@@ -84,7 +87,11 @@ final class SimulatedLoop implements EventLoop {
         busyUntilNanos = computeEndNanos.applyAsLong(cluster.getNanos() + getBusyNanos());
     }
 
-    private long getBusyNanos() {
+    String getName() {
+        return name;
+    }
+
+    long getBusyNanos() {
         return Math.max(0, busyUntilNanos - cluster.getNanos());
     }
 
@@ -97,6 +104,7 @@ final class SimulatedLoop implements EventLoop {
         } else if (!node.isPaused()) {
             cluster.setRunningLoop(this);
             node.runAction(actions.remove());
+            cluster.setRunningLoop(null);
             scheduleWakeUp();
         }
     }

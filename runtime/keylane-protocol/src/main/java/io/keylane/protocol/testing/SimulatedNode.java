@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
@@ -95,6 +96,15 @@ public final class SimulatedNode implements Environment {
     /** Adds a delay before each action, by the name of its loop. It stands for slow threads and blocking calls. */
     public void setLoopDelay(ToLongFunction<String> loopDelayNanos) {
         this.loopDelayNanos = loopDelayNanos;
+    }
+
+    /** Counts the selected loops, apart from the calling one, whose actions still take time. */
+    public int countOtherBusyLoops(Predicate<String> isSelectedName) {
+        int count = 0;
+        for (SimulatedLoop loop : loops) {
+            count += loop.getBusyNanos() > 0 && !cluster.isRunning(loop) && isSelectedName.test(loop.getName()) ? 1 : 0;
+        }
+        return count;
     }
 
     /** Freezes or wakes all loops. The clock advances meanwhile, and messages and due actions queue up. */

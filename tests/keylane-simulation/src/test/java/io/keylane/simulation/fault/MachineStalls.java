@@ -48,14 +48,17 @@ public final class MachineStalls {
 
     /** Charges the calling action, which must run on the node. */
     public void consumeCpuTime(long cpuNanos) {
-        simulation.extendRunningAction(startNanos -> {
-            long endNanos = startNanos + (long) (costFactor * cpuNanos);
-            Map.Entry<Long, Long> stall = startNanosByEnd.higherEntry(startNanos);
-            while (stall != null && stall.getValue() < endNanos) {
-                endNanos += stall.getKey() - Math.max(startNanos, stall.getValue());
-                stall = startNanosByEnd.higherEntry(stall.getKey());
-            }
-            return endNanos;
-        });
+        simulation.extendRunningAction(startNanos -> computeEndNanos(startNanos, cpuNanos));
+    }
+
+    /** Returns when work that starts at {@code startNanos} ends. */
+    public long computeEndNanos(long startNanos, long cpuNanos) {
+        long endNanos = startNanos + (long) (costFactor * cpuNanos);
+        Map.Entry<Long, Long> stall = startNanosByEnd.higherEntry(startNanos);
+        while (stall != null && stall.getValue() < endNanos) {
+            endNanos += stall.getKey() - Math.max(startNanos, stall.getValue());
+            stall = startNanosByEnd.higherEntry(stall.getKey());
+        }
+        return endNanos;
     }
 }
