@@ -5,12 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointSummary;
-import io.keylane.coordinator.state.Change;
-import io.keylane.coordinator.state.Command;
-import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
-import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.SourcePosition;
@@ -67,6 +63,8 @@ class ElasticScenarioTest extends Scenario {
 
     @Test
     void listsEachPartialCheckpointOnceAndInOrder() {
+        stallFirstWorker();
+        // The first record of a stall still advances the stalled lane.
         stallFirstWorker();
         runUntilNextCheckpoint();
         // Each request advances the simulation, and the history must not grow between them.
@@ -154,17 +152,6 @@ class ElasticScenarioTest extends Scenario {
         cluster.getSimulation().runFor(Duration.ofMinutes(1));
         runWithInput(Duration.ofSeconds(2));
         assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isFalse();
-    }
-
-    @Test
-    void commitsNoPartialCheckpointWhileImportMayReplaceJob() {
-        var creation = new Change.CreateJob("import", cluster.getJobRecord().placement());
-        cluster.getLog().commitEntry(new Command(ImportNames.toImportName(ProgramJob.NAME), 0, creation).toBytes());
-        runUntilNextCheckpoint();
-        long epochOffset = cluster.getJobRecord().recoveryPoint().epochOffset();
-        getWorker(0).setPaused(true);
-        runWithInput(Duration.ofMillis(300));
-        assertThat(cluster.getJobRecord().recoveryPoint().epochOffset()).isEqualTo(epochOffset);
     }
 
     @Test
@@ -260,7 +247,8 @@ class ElasticScenarioTest extends Scenario {
         cluster.getChecker().getRestarts().expectFatalFailure(RestartChecker.OUTPUT_REFUSAL);
         cluster.getDestination().refuseOutputAfter(0);
         Host tool = cluster.startReplayTool();
-        cluster.waitUntil(() -> cluster.getJobRecord().recoveryPoint().replay() != null, "a step is committed");
+        cluster.getSimulation()
+                .runUntil(() -> cluster.getJobRecord().recoveryPoint().replay() != null, Duration.ofMinutes(1));
         tool.retire();
 
         replayAndExport();
@@ -307,10 +295,8 @@ class ElasticScenarioTest extends Scenario {
         int maxOpenCount = 2 * CoordinatorSettings.Checkpoints.DEFAULTS.maxInProgressCount();
         var openCounts = new LongSummaryStatistics();
         cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
-            if (message instanceof ControlMessage.WorkerDirective directive
-                    && receiverName.equals("worker-0")
-                    && directive.completed().attempt() == directive.attempt()) {
-                openCounts.accept(directive.triggeredEpoch() - directive.getCommittedEpoch(0));
+            if (message instanceof ControlMessage.WorkerReport report && senderName.equals("worker-0")) {
+                openCounts.accept(report.triggeredEpoch() - report.committedEpoch());
             }
             return message;
         });

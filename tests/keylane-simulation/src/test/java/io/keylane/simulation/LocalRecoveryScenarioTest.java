@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.Command;
+import io.keylane.coordinator.state.ImportNames;
+import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
@@ -47,6 +51,17 @@ class LocalRecoveryScenarioTest extends Scenario {
 
         assertThat(cluster.getJobRecord().attempt().listWorkersWithoutGuests()).hasSize(4);
         assertRecoveryWithoutRestart(2);
+    }
+
+    @Test
+    void commitsNoPartialCheckpointWhileImportMayReplaceJob() {
+        var creation = new Change.CreateJob("import", cluster.getJobRecord().placement());
+        cluster.getLog().commitEntry(new Command(ImportNames.toImportName(ProgramJob.NAME), 0, creation).toBytes());
+        runUntilNextCheckpoint();
+        long epochOffset = cluster.getJobRecord().recoveryPoint().epochOffset();
+        getWorker(0).setPaused(true);
+        runWithInput(Duration.ofMillis(300));
+        assertThat(cluster.getJobRecord().recoveryPoint().epochOffset()).isEqualTo(epochOffset);
     }
 
     @Test

@@ -28,7 +28,9 @@ import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
+import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.stateclient.ClientSettings;
@@ -599,8 +601,13 @@ class LoggedRecordScenarioTest {
 
     /** Runs until a checkpoint has logged one record at offset 1, which its receiver has yet to commit. */
     private void logRecord() {
+        // Otherwise the receiver would commit it before Raft records the sender's epoch.
+        SimulatedNetwork.Interceptor dropFrames =
+                (senderName, receiverName, message) -> message instanceof ExchangeMessage.Frame ? null : message;
+        cluster.simulation.getNetwork().addInterceptor(dropFrames);
         cluster.input.appendRecord(0, new Event(key, 0, "logged"));
         cluster.commitInput();
+        cluster.simulation.getNetwork().removeInterceptor(dropFrames);
     }
 
     private void crashWithLoggedRecord() {

@@ -50,9 +50,6 @@ final class AttemptScheduler {
 
     private static final long MERGE_PROGRESS_INTERVAL_MILLIS = 5000;
 
-    /** Off until the simulation passes with it; see journal/lane-commits.md. */
-    private static final boolean HAS_LANE_COMMITS = Boolean.getBoolean("keylane.lane-commits");
-
     final RescalePolicy rescaling;
     final WorkerExclusions exclusions;
     private final LeaderContext context;
@@ -211,7 +208,7 @@ final class AttemptScheduler {
                 exclusions.listUnrecordedIncidents(job),
                 true,
                 isCommand,
-                HAS_LANE_COMMITS && started.isElastic() && started.lanes() == null);
+                started.isElastic() && started.lanes() == null);
     }
 
     /** Returns the record of a merge that has found its end or has run for another interval, or null. */

@@ -63,7 +63,7 @@ final class JobController {
     private static final int MAX_START_BYTES = ReplicatedLog.MAX_COMMAND_BYTES * 2 / 5;
 
     /** If all workers are lost and no command waits, they have this time to return to their attempt. */
-    private static final Duration SEAL_DELAY = Duration.ofSeconds(5);
+    private static final Duration SEAL_DELAY = Duration.ofSeconds(2);
 
     final String jobName;
     final WorkerRegistry workers;
@@ -104,6 +104,9 @@ final class JobController {
     /** Until this time of the main loop, lookups need aligned checkpoints. */
     private long alignmentDeadlineNanos;
 
+    /** Until this time of the main loop, lookups need a notice of each commit. */
+    private long recordingDeadlineNanos;
+
     /** When the attempt last had all its workers. */
     private long intactNanos;
 
@@ -112,6 +115,7 @@ final class JobController {
         this.isImportRequested = isImportRequested;
         this.context = context;
         this.alignmentDeadlineNanos = context.environment.getMainLoop().getNanos();
+        this.recordingDeadlineNanos = alignmentDeadlineNanos;
         this.storage = storage;
         this.jobName = jobName;
         this.workers = new WorkerRegistry(context);
@@ -367,7 +371,7 @@ final class JobController {
 
     /** Returns whether the lanes have just got a schedule. */
     private boolean updateSchedule(JobRecord job) {
-        if (!job.permitsLaneCommits() || needsAlignedCheckpoint(job)) {
+        if (!permitsLaneCommits(job) || needsAlignedCheckpoint(job)) {
             recorder.withdrawSchedule();
             return false;
         }
@@ -591,7 +595,10 @@ final class JobController {
         // decline.
         boolean hasTimeout = !checkpoints.declineTimedOut(job).isEmpty();
         CompleteCheckpoint completion = hasTimeout || recorder.isRecordDue(job, checkpoints)
-                ? checkpoints.findCompletion(job, pins.hasRequest(), !hasTimeout)
+                ? checkpoints.findCompletion(
+                        job,
+                        pins.hasRequest(),
+                        !hasTimeout && (permitsLaneCommits(job) || partialCommits.isDue() || recorder.hasRequest()))
                 : null;
         if (completion != null) {
             recorder.handleRecordProposal();
@@ -659,6 +666,16 @@ final class JobController {
         }
     }
 
+    /** Lets only Raft commit the epochs that are staged within {@code duration}. */
+    void recordEpochsFor(Duration duration) {
+        recordingDeadlineNanos = context.environment.getMainLoop().getNanos() + duration.toNanos();
+    }
+
+    private boolean permitsLaneCommits(JobRecord job) {
+        return job.permitsLaneCommits()
+                && recordingDeadlineNanos - context.environment.getMainLoop().getNanos() <= 0;
+    }
+
     /** Aligns the epochs that are triggered within {@code duration}. */
     void alignEpochsFor(Duration duration) {
         alignmentDeadlineNanos = context.environment.getMainLoop().getNanos() + duration.toNanos();
@@ -678,7 +695,7 @@ final class JobController {
     }
 
     private void schedulePartialCommit(JobRecord job) {
-        if (!job.permitsLaneCommits() && getTracker(job).hasWorkerAhead(job)) {
+        if (!permitsLaneCommits(job) && getTracker(job).hasWorkerAhead(job)) {
             partialCommits.startUnlessRunning();
         }
     }
@@ -714,6 +731,7 @@ final class JobController {
                 session -> findTriggeredEpoch(job, session),
                 getTracker(job).getAlignedEpoch(),
                 isEnding(job) || !job.permitsCheckpoints() || isPinAwaitingRecovery(job),
+                permitsLaneCommits(job),
                 recorder.findSchedule(),
                 recorder.getReportNumber());
     }

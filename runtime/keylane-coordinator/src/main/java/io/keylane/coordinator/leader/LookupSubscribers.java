@@ -48,8 +48,8 @@ final class LookupSubscribers {
         }
         if (job != null) {
             subscribedJobNames.add(job.name());
-            // A reader needs the notice of each result's checkpoint, which an epoch that a lane has committed lacks.
-            if (subscription.needsAlignedEpochs() || job.permitsLaneCommits()) {
+            controllers.getController(job.name()).recordEpochsFor(SUBSCRIPTION_TIMEOUT);
+            if (subscription.needsAlignedEpochs()) {
                 controllers.getController(job.name()).alignEpochsFor(SUBSCRIPTION_TIMEOUT);
             }
             sendNotice(senderName, subscription, job, encodeExpiryWatermarks(job));

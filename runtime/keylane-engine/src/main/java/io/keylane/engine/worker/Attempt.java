@@ -183,9 +183,7 @@ final class Attempt {
             onReportChanged.run();
         }
         cuts.setSchedule(newest.schedule(), triggeredEpoch);
-        if (directive.permitsLaneCommits()) {
-            components.commits.permitCommits();
-        }
+        components.commits.setPermitted(directive.permitsLaneCommits() && newest.permitsLaneCommits());
         isReplayHeld &= directive.holdsReplay();
         if (components.replay != null && directive.permitsSecondPass()) {
             components.replay.permitSecondPass();

@@ -15,18 +15,20 @@ final class LaneCommits {
     private final LongConsumer onStaged;
     private final ArrayDeque<Long> pendingJobWideEpochs = new ArrayDeque<>();
     private boolean isPermitted;
+    private boolean hasBeenPermitted;
 
     /** {@code onStaged} receives each epoch that needs no Raft entry, before its segments are sent. */
     LaneCommits(LongConsumer onStaged) {
         this.onStaged = onStaged;
     }
 
-    void permitCommits() {
-        isPermitted = true;
+    void setPermitted(boolean isNowPermitted) {
+        isPermitted = isNowPermitted;
+        hasBeenPermitted |= isNowPermitted;
     }
 
-    boolean isPermitted() {
-        return isPermitted;
+    boolean needsCommitRecord() {
+        return hasBeenPermitted;
     }
 
     /** Returns the kind of {@code epoch}, whose input would permit {@code inputKind}. */
