@@ -99,16 +99,9 @@ final class LaneRecovery {
                     .forEach(nodeName -> sendRequest(
                             nodeName, new CommitRecordRequest(job.jobId(), requestId, firstShard, getCandidate())));
         } else if (!isFinished()) {
-            listShardsByNode(replica -> !durableReplicas.contains(replica)).forEach((nodeName, shards) -> {
-                // A replica copies only the tail of a shard that it has sealed.
-                if (Arrays.stream(shards).anyMatch(shard -> !tips.containsKey(new Replica(nodeName, shard)))) {
-                    sendRequest(
-                            nodeName,
-                            new SealRequest(
-                                    job.jobId(), requestId, job.attempt().number(), shards));
-                }
-                sendRequest(nodeName, new TailRequest(job.jobId(), requestId, getCandidate(), shards));
-            });
+            listShardsByNode(replica -> !durableReplicas.contains(replica))
+                    .forEach((nodeName, shards) ->
+                            sendRequest(nodeName, new TailRequest(job.jobId(), requestId, getCandidate(), shards)));
         }
     }
 
