@@ -34,9 +34,30 @@ A blkio cgroup capped each node's device reads. Release 0.5.0, one run each:
 | A hedge on another replica costs several device reads | A node that has answered later reads gets the hedge itself. |
 | Without hedges, the second replica would keep no filter | It counts 1/64 of the demand that it would take over. |
 | A surge needed 272 lookups per shard, and its first window began before it | 48 lookups, with the key classes of the whole store as a prior |
+| The second replica read about six blocks per lookup for half a second, and its loads queued behind those reads | `Takeovers` raises the demand of all shards of the failed node at once, and lookups wait up to 200 ms for the loads. |
+| A node without recent reads counted as late since its last one, so three misses moved the reads on to the third replica | The second of misses starts with the first of them. Silence does not count while another replica has failed. |
 | With backpressure alone, one slow device would throttle the job | Below half of its peak rate, a saturated node declares itself degraded. |
 
 - **The node measures the queue, not the client.** A client cannot tell a queue from latency, which more reads in flight overcome. For the same reason, a read behind fewer than 256 others counts as not queued.
 - **The limit follows the delay.** A limit of rate times drain time, as for the other queues, would give one slow node of six a queue of six drain times.
 - **A target of 30 ms was too short.** Input arrives in bursts. With a backlog, the limit swung between 230 and 3,900 records, and 1.0 to 1.8 of six cores were idle while the device was below its cap.
 - **The hedge on the same node** gains most from injected latency, which is drawn per read. On a real device it helps where a batch waits for another key's slow block; that was not measured.
+
+## Results
+
+The same cluster, one run each. The p99 is that of the worst second; without a fault it was 110 to 260 ms.
+
+| Events/s; cap | Fault | Build | Result |
+|---|---|---|---|
+| 50,000; 26,000 | Kill | 0.5.0 | Collapse, p99 24 s |
+| | | Without `Takeovers` | No collapse: 45,000 to 60,000 events/s on saturated cores, with filters of 27 to 30 MB |
+| 35,000; 27,000 | Kill | Without `Takeovers` | p99 1,368 ms, normal after 3 s |
+| | | All | p99 407 ms, normal after 1 s. Reads per event rose from 0.62 to 0.68. |
+| | One cap falls to 2,000 | Degraded after 1 s, without `Takeovers` | p99 3,784 ms. Threads that remembered an old fault of another replica did not leave the node. |
+| | | All | p99 806 ms, normal after 4 s |
+| | All caps fall to 6,000 for 15 s | Without `Takeovers` | 27,000 events/s at 5,600 to 6,200 reads/s, a queue of at most 92 ms, no refusal or retry. It fell to 21,000 while one node was degraded. The backlog was gone 7 s after the caps. |
+
+The changes of the first four rows of the design were measured only together.
+
+**Limits.** A node that starts with a slow device has no peak rate, and throttles the job instead of becoming degraded. A node with 2 TB needs several seconds to load
+the first three planes of a sixth of its shards, so its takeover will exceed 500 ms; that was not measured.

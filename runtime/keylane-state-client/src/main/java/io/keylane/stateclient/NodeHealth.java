@@ -18,6 +18,8 @@ final class NodeHealth {
 
     private static final int MIN_SLOW_INTERVAL_COUNT = 10;
 
+    private static final int FAULT_INTERVAL_COUNT = 100;
+
     private final String name;
     private final long probeIntervalNanos;
     private final long retryTimeoutNanos;
@@ -26,6 +28,8 @@ final class NodeHealth {
     private int missCount;
     private long decayNanos;
     private long answerNanos;
+    private long faultNanos;
+    private long missNanos;
     private long answeredStartNanos;
     /** The last time at which most requests were answered in time. */
     private long healthyNanos;
@@ -42,6 +46,7 @@ final class NodeHealth {
         this.answerNanos = nowNanos;
         this.answeredStartNanos = nowNanos;
         this.healthyNanos = nowNanos;
+        this.missNanos = nowNanos;
     }
 
     String getName() {
@@ -56,6 +61,11 @@ final class NodeHealth {
         return load.isDegraded();
     }
 
+    /** A thread may have no reads for this node, so it does not rely on an old observation. */
+    boolean hasRecentFault(long nowNanos) {
+        return (isAvoided || load.isDegraded()) && nowNanos - faultNanos < FAULT_INTERVAL_COUNT * probeIntervalNanos;
+    }
+
     /** Returns whether most of the latest requests were answered in time, so that a late one is an exception. */
     boolean isResponsive() {
         return !isAvoided && hitCount > missCount;
@@ -68,6 +78,7 @@ final class NodeHealth {
 
     void recordLoad(NodeLoad newLoad, long nowNanos) {
         load = newLoad;
+        faultNanos = load.isDegraded() ? nowNanos : faultNanos;
         answerNanos = nowNanos;
         healthyNanos = load.isSaturated() ? nowNanos : healthyNanos;
     }
@@ -120,12 +131,20 @@ final class NodeHealth {
         answerNanos = nowNanos;
     }
 
-    /** Counts a request of {@code ageNanos} that was refused, or not answered within the hedge delay. */
+    /**
+     * Counts a request that was refused, or not answered within the hedge delay.
+     *
+     * @param ageNanos of the request, or 0 if a silence is no reason to avoid the node
+     */
     void recordMiss(long nowNanos, long hedgeDelayNanos, long ageNanos, boolean isAvoidanceExpensive) {
         decayCounts(nowNanos, hedgeDelayNanos);
         missCount++;
+        long slowNanos = MIN_SLOW_INTERVAL_COUNT * probeIntervalNanos;
+        // A node that has had no requests was not slow meanwhile.
+        healthyNanos = nowNanos - missNanos >= slowNanos ? nowNanos : healthyNanos;
+        missNanos = nowNanos;
         boolean isPersistent = Math.min(ageNanos, nowNanos - answerNanos) >= MIN_SILENT_DELAY_COUNT * hedgeDelayNanos
-                || nowNanos - healthyNanos >= MIN_SLOW_INTERVAL_COUNT * probeIntervalNanos;
+                || nowNanos - healthyNanos >= slowNanos;
         if (missCount >= MIN_MISS_COUNT && missCount > hitCount && (isPersistent || !isAvoidanceExpensive)) {
             avoidNode(nowNanos);
         }
@@ -137,6 +156,7 @@ final class NodeHealth {
     }
 
     void avoidNode(long nowNanos) {
+        faultNanos = nowNanos;
         if (!isAvoided) {
             isAvoided = true;
             nextProbeNanos = nowNanos + probeIntervalNanos;

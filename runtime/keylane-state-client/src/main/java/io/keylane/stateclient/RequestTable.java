@@ -1,6 +1,7 @@
 package io.keylane.stateclient;
 
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -304,7 +305,9 @@ final class RequestTable<T> {
             previousNode.postponeProbe(nowNanos);
         }
         // A retry also visits avoided nodes, because one of them may be the only replica that can answer.
-        boolean isRetry = nowNanos - slot.startNanos >= policy.getRetryTimeoutNanos();
+        long ageNanos = nowNanos - slot.startNanos;
+        boolean isRetry = ageNanos >= policy.getRetryTimeoutNanos()
+                && (!isOnDevice || slot.isUnsent || previousNode.isAvoided() || ageNanos >= ReadRequest.DEADLINE_NANOS);
         int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, !isRetry || !slot.hasChangedNode);
         NodeHealth nextNode = selector.getNode(nodeId);
         boolean isFree = budget.isFreeHedge(previousNode, nextNode);
@@ -343,10 +346,16 @@ final class RequestTable<T> {
         }
     }
 
+    /** A node that takes over the reads of another is silent while it loads their filters. */
     private void recordMiss(Slot<T> slot, long nowNanos) {
+        boolean isOnDevice = selector.isStateOnDevice();
+        boolean mayTakeOver = isOnDevice && !selector.areOtherReplicasHealthy(slot.shard, slot.lastNodeId, nowNanos);
         selector.getNode(slot.lastNodeId)
                 .recordMiss(
-                        nowNanos, policy.getHedgeDelayNanos(), nowNanos - slot.startNanos, selector.isStateOnDevice());
+                        nowNanos,
+                        policy.getHedgeDelayNanos(),
+                        mayTakeOver ? 0 : nowNanos - slot.startNanos,
+                        isOnDevice);
     }
 
     /** An epoch has so many reads that some are slow on two replicas, and it waits for the slowest. */

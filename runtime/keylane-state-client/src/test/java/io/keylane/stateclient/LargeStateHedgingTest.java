@@ -99,6 +99,28 @@ class LargeStateHedgingTest {
     }
 
     @Test
+    void waitsWhileSecondReplicaLoadsFiltersOfLostOne() {
+        firstReplica.node.crashSilently();
+        fixture.reader.handleDisconnect("storage-0");
+        long oldReadCount = fixture.nodes.get(2).readCount;
+        fixture.nodes.get(1).latency = random -> 200 * MILLISECOND;
+        fixture.issueReads(2000);
+        fixture.waitForReads();
+
+        assertThat(fixture.nodes.get(2).readCount - oldReadCount).isLessThan(20);
+    }
+
+    @Test
+    void leavesDegradedReplicaLongAfterDisconnectOfUnusedOne() {
+        fixture.reader.handleDisconnect("storage-2");
+        fixture.cluster.runFor(Duration.ofSeconds(11));
+        firstReplica.load = new NodeLoad(true, true, 0);
+        fixture.runLoad(100);
+
+        assertThat(countReadsOfFirstReplica(1000)).isLessThan(20);
+    }
+
+    @Test
     void leavesSilentReplica() {
         firstReplica.latency = random -> 100_000 * MILLISECOND;
         fixture.latencyMillis.clear();

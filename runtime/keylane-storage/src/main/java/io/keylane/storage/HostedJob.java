@@ -13,8 +13,8 @@ import io.keylane.storage.replica.SegmentStager;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.seal.FenceConfirmation;
 import io.keylane.storage.seal.SealServer;
-import java.util.List;
 import io.keylane.storage.section.SectionServer;
+import java.util.List;
 
 /** Connects the parts that serve one job. Thread ownership: the main loop. */
 final class HostedJob {

@@ -6,6 +6,7 @@ import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.SealNotice;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the replicas of a shard flush at the same checkpoints, and copy the runs that one of them has merged. A copy changes
@@ -26,8 +27,8 @@ public interface RunExchange {
 
     void setRole(long shard, Role role);
 
-    /** Declares whether this replica gets the reads of {@code shard} when the first one fails. */
-    void setStandby(long shard, boolean isStandby);
+    /** Declares that this replica gets the reads of {@code shard} when {@code firstReplica} fails. Null ends that. */
+    void setStandby(long shard, @Nullable String firstReplica);
 
     /**
      * For each shard of {@code epochsByShard}, keeps the runs through that epoch out of merges with later runs, so that a

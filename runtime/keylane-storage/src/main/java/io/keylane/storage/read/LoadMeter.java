@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.keylane.protocol.message.NodeLoad;
 import io.keylane.storage.runtime.StorageMetrics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the {@link NodeLoad} that the reads of one job find (journal/lost-replica.md).
@@ -22,7 +23,8 @@ final class LoadMeter {
     /** With fewer device reads, a queue is caused by a pause or a lack of cores, and another replica can answer as cheaply. */
     private static final int MAX_KEYS_PER_DEVICE_READ = 16;
 
-    private static final long RATE_INTERVAL_NANOS = SECONDS.toNanos(1);
+    private static final long PEAK_INTERVAL_NANOS = SECONDS.toNanos(1);
+    private static final long SATURATION_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
     private static final double PEAK_RATE_DECAY_NANOS = (double) MINUTES.toNanos(30);
 
     /** Two replicas of three serve about half as many reads, because they also have fewer filter bits per key. */
@@ -33,6 +35,12 @@ final class LoadMeter {
 
     private static final long MAX_DEGRADED_NANOS = MINUTES.toNanos(5);
 
+    private record Sample(long deviceReadCount, long nanos) {
+        double computeRate(long laterReadCount, long laterNanos) {
+            return 1e9 * (laterReadCount - deviceReadCount) / (laterNanos - nanos);
+        }
+    }
+
     private final StorageMetrics metrics;
     private volatile NodeLoad load = NodeLoad.IN_MEMORY;
     private long openKeyCount;
@@ -42,9 +50,8 @@ final class LoadMeter {
     private long finishedKeyCount;
     private double delaySumNanos;
 
-    private long rateStartNanos;
-    private long rateStartDeviceReadCount = -1;
-    private boolean isContinuouslySaturated;
+    private Sample peakStart;
+    private @Nullable Sample saturationStart;
     private double peakReadsPerSecond;
     private long degradedEndNanos;
     private long degradedNanos;
@@ -52,7 +59,7 @@ final class LoadMeter {
     LoadMeter(StorageMetrics metrics, long nowNanos) {
         this.metrics = metrics;
         intervalStartNanos = nowNanos;
-        rateStartNanos = nowNanos;
+        peakStart = new Sample(-1, nowNanos);
         degradedEndNanos = nowNanos;
     }
 
@@ -87,30 +94,35 @@ final class LoadMeter {
             delaySumNanos = 0;
         }
         load = new NodeLoad(isStateOnDevice, degradedEndNanos - nowNanos > 0, delayMillis);
-        updateRate(deviceReadCount, nowNanos);
+        updatePeakRate(deviceReadCount, nowNanos);
+        detectDegradation(deviceReadCount, nowNanos);
     }
 
-    private void updateRate(long deviceReadCount, long nowNanos) {
-        long elapsedNanos = nowNanos - rateStartNanos;
-        isContinuouslySaturated &= load.isSaturated();
-        if (elapsedNanos < RATE_INTERVAL_NANOS) {
-            return;
+    private void updatePeakRate(long deviceReadCount, long nowNanos) {
+        long elapsedNanos = nowNanos - peakStart.nanos;
+        if (elapsedNanos >= PEAK_INTERVAL_NANOS) {
+            peakReadsPerSecond *= Math.exp(-elapsedNanos / PEAK_RATE_DECAY_NANOS);
+            // The reads before the first answer are those of the store's start.
+            if (peakStart.deviceReadCount >= 0) {
+                peakReadsPerSecond = Math.max(peakReadsPerSecond, peakStart.computeRate(deviceReadCount, nowNanos));
+            }
+            peakStart = new Sample(deviceReadCount, nowNanos);
         }
-        // The reads before the first answer are those of the store's start.
-        double readsPerSecond =
-                rateStartDeviceReadCount < 0 ? 0 : 1e9 * (deviceReadCount - rateStartDeviceReadCount) / elapsedNanos;
-        peakReadsPerSecond =
-                Math.max(readsPerSecond, peakReadsPerSecond * Math.exp(-elapsedNanos / PEAK_RATE_DECAY_NANOS));
-        if (isContinuouslySaturated
-                && !load.isDegraded()
-                && readsPerSecond < DEGRADED_RATE_FRACTION * peakReadsPerSecond) {
-            boolean isRepeated = nowNanos - degradedEndNanos < degradedNanos;
-            degradedNanos = isRepeated ? Math.min(MAX_DEGRADED_NANOS, 2 * degradedNanos) : MIN_DEGRADED_NANOS;
-            degradedEndNanos = nowNanos + degradedNanos;
-            metrics.degradations.increment();
+    }
+
+    private void detectDegradation(long deviceReadCount, long nowNanos) {
+        if (!load.isSaturated() || load.isDegraded()) {
+            saturationStart = null;
+        } else if (saturationStart == null) {
+            saturationStart = new Sample(deviceReadCount, nowNanos);
+        } else if (nowNanos - saturationStart.nanos >= SATURATION_INTERVAL_NANOS) {
+            if (saturationStart.computeRate(deviceReadCount, nowNanos) < DEGRADED_RATE_FRACTION * peakReadsPerSecond) {
+                boolean isRepeated = nowNanos - degradedEndNanos < degradedNanos;
+                degradedNanos = isRepeated ? Math.min(MAX_DEGRADED_NANOS, 2 * degradedNanos) : MIN_DEGRADED_NANOS;
+                degradedEndNanos = nowNanos + degradedNanos;
+                metrics.degradations.increment();
+            }
+            saturationStart = null;
         }
-        rateStartNanos = nowNanos;
-        rateStartDeviceReadCount = deviceReadCount;
-        isContinuouslySaturated = true;
     }
 }

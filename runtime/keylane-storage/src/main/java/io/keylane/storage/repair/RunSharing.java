@@ -90,7 +90,7 @@ public final class RunSharing {
         // Replicas that copy no runs still end them at the same epochs, at which a repair can continue.
         boolean isProducer = index == 0 || !context.getSettings().copiesRuns();
         exchange.setRole(shard, index < 0 ? Role.INDEPENDENT : isProducer ? Role.PRODUCER : Role.CONSUMER);
-        exchange.setStandby(shard, index == 1);
+        exchange.setStandby(shard, index == 1 ? replicas.get(0) : null);
     }
 
     public void handleMessage(String peer, RunMessage message) {

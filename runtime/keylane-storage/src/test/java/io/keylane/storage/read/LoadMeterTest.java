@@ -53,10 +53,10 @@ class LoadMeterTest {
     void isDegradedBelowHalfOfPeakRateWithIncreasingBackOff() {
         runReads(100, 5, 3000);
 
-        assertThat(runReads(40, 80, 2100).isDegraded()).isTrue();
+        assertThat(runReads(40, 80, 700).isDegraded()).isTrue();
         assertThat(runReads(0, 0, 9000).isDegraded()).isTrue();
         assertThat(runReads(0, 0, 1000).isDegraded()).isFalse();
-        runReads(40, 80, 2100);
+        runReads(40, 80, 700);
         assertThat(runReads(0, 0, 18_000).isDegraded()).isTrue();
         assertThat(runReads(100, 5, 5000).isDegraded()).isFalse();
     }

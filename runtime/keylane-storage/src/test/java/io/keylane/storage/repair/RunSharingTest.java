@@ -39,7 +39,7 @@ class RunSharingTest {
     private static final class ScriptedExchange implements RunExchange {
         final List<Long> sealEpochs = new ArrayList<>();
         Role role = Role.INDEPENDENT;
-        boolean isStandby;
+        String firstReplica;
         boolean isDue;
         int missingPageCount;
         int answeredCount;
@@ -51,8 +51,8 @@ class RunSharingTest {
         }
 
         @Override
-        public void setStandby(long shard, boolean newIsStandby) {
-            isStandby = newIsStandby;
+        public void setStandby(long shard, String newFirstReplica) {
+            firstReplica = newFirstReplica;
         }
 
         @Override
@@ -135,7 +135,7 @@ class RunSharingTest {
         assertThat(stores)
                 .extracting(store -> store.role)
                 .containsExactly(Role.PRODUCER, Role.CONSUMER, Role.CONSUMER, Role.INDEPENDENT);
-        assertThat(stores).extracting(store -> store.isStandby).containsExactly(false, true, false, false);
+        assertThat(stores).extracting(store -> store.firstReplica).containsExactly(null, "a", null, null);
         services.forEach(service -> service.deleteJob(JOB_ID));
         runMaintenance(1);
         assertThat(stores).allMatch(store -> store.role == Role.INDEPENDENT);

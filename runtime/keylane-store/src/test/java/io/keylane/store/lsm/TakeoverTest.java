@@ -44,7 +44,7 @@ class TakeoverTest {
         RunExchange exchange = store.getRunExchange().orElseThrow();
         exchange.setRole(0, RunExchange.Role.PRODUCER);
         exchange.setRole(1, RunExchange.Role.CONSUMER);
-        exchange.setStandby(1, isStandby);
+        exchange.setStandby(1, isStandby ? "first" : null);
         for (int step = 0; step < 105; step++) {
             readAbsentKeys(0, 1000);
             runtime.runFor(Duration.ofMillis(50));
@@ -110,6 +110,22 @@ class TakeoverTest {
         runtime.runFor(Duration.ofMillis(10));
 
         assertThat(readAbsentKeys(1, 2000)).isLessThan(0.2);
+    }
+
+    @Test
+    void delaysLookupsOfStandbyShardUntilItHasFilters() {
+        openStore(96 << 10, KEY_COUNT, true);
+        assertThat(readAbsentKeys(1, 127)).isGreaterThan(0.9);
+
+        assertThat(readAbsentKeys(1, 2000)).isLessThan(0.2);
+    }
+
+    @Test
+    void givesNoFiltersToStandbyShardForFewOfManyLookups() {
+        openStore(96 << 10, KEY_COUNT, true);
+        readAbsentKeys(0, 5000);
+
+        assertThat(readAbsentKeys(1, 500)).isGreaterThan(0.9);
     }
 
     @Test

@@ -21,7 +21,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** The parts of a store that its components share. */
+/**
+ * The parts of a store that its components share.
+ *
+ * @param firstReplicas has the shards of {@link io.keylane.store.RunExchange#setStandby}
+ */
 public record StoreContext(
         StoreDisk disk,
         DataFile file,
@@ -37,7 +41,7 @@ public record StoreContext(
         EntryCache cache,
         Set<Shard> shardsWithNewRuns,
         Map<Long, Role> roles,
-        Set<Long> standbyShards,
+        Map<Long, String> firstReplicas,
         Map<Long, ImportedRuns> imports,
         Queue<Long> suspectedShards,
         MeterRegistry meters) {
@@ -63,7 +67,7 @@ public record StoreContext(
                 new EntryCache(pages, hasher),
                 new LinkedHashSet<>(),
                 new ConcurrentHashMap<>(),
-                ConcurrentHashMap.newKeySet(),
+                new ConcurrentHashMap<>(),
                 new ConcurrentSkipListMap<>(),
                 new ConcurrentLinkedQueue<>(),
                 meters);

@@ -32,9 +32,6 @@ public final class MemoryBalancer implements BackgroundTask {
     private static final float ASSUMED_LOOKUP_COUNT = 0.1f;
     private static final float ASSUMED_CONSUMER_LOOKUP_COUNT = ASSUMED_LOOKUP_COUNT / 64;
 
-    /** Such a shard has six filter bits per key fewer than one that is read, which leaves filters for its small runs. */
-    private static final float STANDBY_FRACTION = 1f / 64;
-
     /** Shares of the off-heap budget. The reserve holds a new run's metadata until that of the merged runs is freed. */
     private static final double RESERVED_FRACTION = 0.03;
 
@@ -47,6 +44,7 @@ public final class MemoryBalancer implements BackgroundTask {
     private final MetadataPlanner planner;
     private final MetadataLoader loader;
     private final MetadataLoads loads;
+    private final Takeovers takeovers;
     private volatile long planNanos = NOW;
     private volatile long surgeCheckNanos = NEVER;
     private double cacheFraction = 0.2;
@@ -54,7 +52,8 @@ public final class MemoryBalancer implements BackgroundTask {
     /** In samples, and decayed together with the demand. */
     private float ghostHitCount;
 
-    public MemoryBalancer(StoreContext context, MetadataLoads loads) {
+    public MemoryBalancer(StoreContext context, MetadataLoads loads, Takeovers takeovers) {
+        this.takeovers = takeovers;
         this.loads = loads;
         this.context = context;
         cache = context.cache();
@@ -65,7 +64,9 @@ public final class MemoryBalancer implements BackgroundTask {
 
     @Override
     public long getDueNanos() {
-        return context.shardsWithNewRuns().isEmpty() ? Math.min(planNanos, surgeCheckNanos) : NOW;
+        return context.shardsWithNewRuns().isEmpty() && !takeovers.hasRequest()
+                ? Math.min(planNanos, surgeCheckNanos)
+                : NOW;
     }
 
     @Override
@@ -76,7 +77,10 @@ public final class MemoryBalancer implements BackgroundTask {
             context.shardsWithNewRuns().clear();
         }
         long nowNanos = context.runtime().getNanos();
-        if (nowNanos >= Math.min(planNanos, surgeCheckNanos)) {
+        if (takeovers.hasRequest()) {
+            planMemory();
+        } else if (nowNanos >= Math.min(planNanos, surgeCheckNanos)) {
+            takeovers.startWindow();
             boolean isOnDevice = context.bypassesPageCache();
             surgeCheckNanos = isOnDevice
                     ? nowNanos + context.getSizes().syncIntervalNanos() / SURGE_CHECKS_PER_SYNC_INTERVAL
@@ -109,17 +113,6 @@ public final class MemoryBalancer implements BackgroundTask {
         return storeDemand;
     }
 
-    /** Gives each shard that is next to take over its reads a part of the demand that it would then have. */
-    private void addStandbyDemand(List<Shard> shards) {
-        LookupDemand storeDemand = addDemands(shards);
-        long producerCount = shards.stream()
-                .filter(shard -> context.getRole(shard) == Role.PRODUCER)
-                .count();
-        shards.stream()
-                .filter(shard -> context.standbyShards().contains(shard.id))
-                .forEach(shard -> shard.demand.raiseCounts(storeDemand, STANDBY_FRACTION / Math.max(1, producerCount)));
-    }
-
     private static float sumDemand(List<Shard> shards) {
         return (float)
                 shards.stream().mapToDouble(shard -> shard.demand.sumCounts()).sum();
@@ -127,12 +120,13 @@ public final class MemoryBalancer implements BackgroundTask {
 
     private void planMemory() {
         List<Shard> shards = context.shards().listShards();
-        addStandbyDemand(shards);
+        takeovers.raiseDemand(shards, addDemands(shards));
         float lookupCount = updateDemand(shards);
         limitCache((long) (cacheFraction * context.pages().getMaxBytes()));
         if (!context.runs().getFilters().hasAllFilters() || context.bypassesPageCache()) {
             planMetadata(shards, lookupCount);
         }
+        takeovers.selectColdShards(shards, lookupCount);
         planNanos = context.runtime().getNanos()
                 + Math.max(
                         SYNC_INTERVALS_PER_PLAN * context.getSizes().syncIntervalNanos(),

@@ -58,6 +58,11 @@ public final class MetadataLoads {
         }
     }
 
+    /** The caller holds the lock. */
+    boolean isIdle() {
+        return queue.isEmpty() && busyTaskCount == 0;
+    }
+
     void addUrgentLoad(Load load) {
         try (var unused = context.lock().acquire()) {
             queue.addFirst(load);
