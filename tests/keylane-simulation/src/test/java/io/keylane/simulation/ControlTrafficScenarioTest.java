@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The system property {@code workers} sets the size of the cluster. The counts are logged at level info. */
+/** The system properties {@code workers} and {@code storage-nodes} set the size of the cluster. The counts are logged at level info. */
 class ControlTrafficScenarioTest extends Scenario {
     private static final Logger LOG = LoggerFactory.getLogger(ControlTrafficScenarioTest.class);
     private static final int WORKER_COUNT = Integer.getInteger("workers", 12);
-    private static final int STORAGE_NODE_COUNT = WORKER_COUNT / 6 * 3;
+    private static final int STORAGE_NODE_COUNT = Integer.getInteger("storage-nodes", WORKER_COUNT / 6 * 3);
     private static final int TASKS_PER_WORKER = 10;
     private static final int CHECKPOINT_COUNT = 20;
 
@@ -25,14 +25,7 @@ class ControlTrafficScenarioTest extends Scenario {
     void exchangesControlMessagesPerNodeAndNotPerTask() {
         cluster = new TestCluster(new SimulatedCluster(1), createConfiguration());
         startJob();
-        String leaderName = cluster.getLog().getLeaderName();
-        Map<String, Integer> messageCounts = new TreeMap<>();
-        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
-            if (senderName.equals(leaderName) || receiverName.equals(leaderName)) {
-                messageCounts.merge(message.getClass().getSimpleName(), 1, Integer::sum);
-            }
-            return message;
-        });
+        Map<String, Integer> messageCounts = countLeaderMessages();
 
         for (int count = 0; count < CHECKPOINT_COUNT; count++) {
             runUntilNextCheckpoint();
@@ -43,6 +36,33 @@ class ControlTrafficScenarioTest extends Scenario {
         assertThat(messageCounts.values().stream().mapToInt(Integer::intValue).sum() / CHECKPOINT_COUNT)
                 .as("messages per checkpoint of %s", messageCounts)
                 .isLessThan(10 * WORKER_COUNT + 5 * STORAGE_NODE_COUNT);
+    }
+
+    @Test
+    void exchangesNoMessagePerEpochWhileLanesCommit() {
+        cluster = new TestCluster(new SimulatedCluster(1), createConfiguration().withElasticCheckpoints());
+        startJob();
+        runWithInput(Duration.ofMillis(500));
+        Map<String, Integer> messageCounts = countLeaderMessages();
+
+        runWithInput(Duration.ofSeconds(1));
+
+        LOG.info("The leader's messages in one second: {}", messageCounts);
+        assertThat(messageCounts.get("WorkerDirective")).isLessThanOrEqualTo(6 * WORKER_COUNT);
+        assertThat(messageCounts.get("StorageDirective")).isLessThanOrEqualTo(6 * STORAGE_NODE_COUNT);
+        assertThat(messageCounts.get("WorkerReport")).isLessThanOrEqualTo(11 * WORKER_COUNT);
+    }
+
+    private Map<String, Integer> countLeaderMessages() {
+        String leaderName = cluster.getLog().getLeaderName();
+        Map<String, Integer> counts = new TreeMap<>();
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (senderName.equals(leaderName) || receiverName.equals(leaderName)) {
+                counts.merge(message.getClass().getSimpleName(), 1, Integer::sum);
+            }
+            return message;
+        });
+        return counts;
     }
 
     private static ClusterConfiguration createConfiguration() {

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Records what clients see while the faults run, and afterwards checks the record against the promises. */
 final class Recorder {
-    private static final int MAX_CHECKPOINTS_PER_POLL = 4096;
+
     private static final Duration POLL_PAUSE = Duration.ofMillis(500);
     private static final Duration EXPORT_PAUSE = Duration.ofSeconds(5);
     private static final Duration LOOKUP_PAUSE = Duration.ofMillis(50);
@@ -186,8 +186,8 @@ final class Recorder {
     }
 
     private void pollCheckpoints() {
-        ledger.pollHistory(
-                after -> client.getCheckpoints(MAX_CHECKPOINTS_PER_POLL, after).checkpoints());
+        ledger.pollHistory(after ->
+                client.getCheckpoints(CheckpointLedger.PAGE_SIZE, after).checkpoints());
     }
 
     /** Returns the number of checked scores. */
@@ -200,7 +200,7 @@ final class Recorder {
         }
         LongAdder scoreCount = new LongAdder();
         for (int partition = 0; partition < endOffsets.size(); partition++) {
-            VisibilityCheck check = new VisibilityCheck(ledger.getCompleted(), partition, violations);
+            VisibilityCheck check = new VisibilityCheck(ledger, partition, violations);
             PartitionScanner.scanPartition(
                     topics, new TopicPartition(topics.getPayments(), partition), endOffsets.get(partition), record -> {
                         long eventIndex = EventIndexParser.parseEventIndex(record.value());

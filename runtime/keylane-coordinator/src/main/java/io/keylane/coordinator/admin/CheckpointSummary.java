@@ -8,12 +8,13 @@ import java.util.List;
  * @param identifier {@code attempt-epoch}, or {@code attempt-epoch.number} for a partial checkpoint of an elastic attempt
  * @param attempt that of {@code identifier}; in the history, the last attempt that has started all workers
  * @param epoch orders the checkpoints of an attempt: it counts the triggered epochs and the partial checkpoints
- * @param triggerEpochMillis the leader's wall-clock time at the trigger; a lower bound if a former leader triggered it
+ * @param triggerEpochMillis the leader's wall-clock time at the trigger; a lower bound if a former leader or a lane triggered it
  * @param completionEpochMillis for a completed checkpoint, the leader's wall-clock time when it proposed the commit,
- *     which precedes all visible output of the checkpoint; otherwise the time of the outcome
+ *     which precedes all visible output of the checkpoint unless {@code isCommittedByLanes}; otherwise the time of the outcome
  * @param sourceOffsets the next offset of each partition; empty if the outcome is DECLINED
  * @param declineReason empty unless the outcome is DECLINED
  * @param isUnaligned whether the state may lack records before {@code sourceOffsets}, which wait in the exchange log
+ * @param isCommittedByLanes whether it records epochs that workers may have committed and published earlier, by their storage quorum
  */
 public record CheckpointSummary(
         String identifier,
@@ -25,7 +26,8 @@ public record CheckpointSummary(
         long completionEpochMillis,
         List<SourceOffset> sourceOffsets,
         String declineReason,
-        boolean isUnaligned) {
+        boolean isUnaligned,
+        boolean isCommittedByLanes) {
 
     /** An epoch that was committed only as the ancestor of a later checkpoint, within its timeout, is not listed. */
     public enum Outcome {

@@ -253,7 +253,9 @@ final class JobController {
         if (needsUpdate) {
             update();
         }
-        if (session.isAdmitted && context.clock.hasElapsed(session.lastDirectiveNanos, context.timeouts.tick())) {
+        if (session.isAdmitted
+                && context.clock.hasElapsed(
+                        session.lastDirectiveNanos, context.getAnswerInterval(recorder.findSchedule() != null))) {
             sendDirective(session, job);
         }
         if (session.isLeaving()
@@ -311,10 +313,12 @@ final class JobController {
             scheduler.recordPhaseStart();
         }
         pins.handleCommit(job, change);
-        updateSchedule(job);
-        // Storage goes first, so that replicas know of a pin before a read floor makes them apply a later checkpoint.
-        storage.broadcastDirectives(change instanceof CreateJob || change instanceof ChangePlacement);
-        broadcastDirectives(job);
+        if (updateSchedule(job) || !recorder.isRoutineRecord(change)) {
+            // Storage goes first, so that replicas know of a pin before a read floor makes them apply a later
+            // checkpoint.
+            storage.broadcastDirectives(change instanceof CreateJob || change instanceof ChangePlacement);
+            broadcastDirectives(job);
+        }
         edits.handleCommit(job, change);
         update();
     }
@@ -601,7 +605,7 @@ final class JobController {
                         !hasTimeout && (permitsLaneCommits(job) || partialCommits.isDue() || recorder.hasRequest()))
                 : null;
         if (completion != null) {
-            recorder.handleRecordProposal();
+            recorder.handleRecordProposal(job, checkpoints);
         }
         return completion;
     }

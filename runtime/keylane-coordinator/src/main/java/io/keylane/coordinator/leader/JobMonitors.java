@@ -20,6 +20,7 @@ import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.ControlMessage.PhaseReport;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +65,7 @@ final class JobMonitors {
         }
     }
 
-    PhaseMonitor getPhases(String jobName) {
+    private PhaseMonitor getPhases(String jobName) {
         return phaseMonitors.computeIfAbsent(
                 jobName,
                 name -> new PhaseMonitor(
@@ -74,10 +75,21 @@ final class JobMonitors {
                         registry));
     }
 
+    void handleAcknowledgments(JobController controller, String workerName, WorkerReport report) {
+        JobRecord job = controller.findJob();
+        if (job == null || job.laneCommits() == null) {
+            getPhases(report.jobName()).handleAcknowledgments(workerName, report.attempt(), report.acknowledgments());
+        }
+    }
+
     void handlePhaseReport(JobController controller, String workerName, PhaseReport report) {
+        JobRecord job = controller.findJob();
+        if (job != null && job.laneCommits() != null && job.attempt().number() == report.attempt()) {
+            getPhases(report.jobName())
+                    .addLaneEpochs(report, job.attempt().workers().size());
+        }
         getPhases(report.jobName()).handleReport(workerName, report, (timeline, phases) -> {
             JobMonitor monitor = getMonitor(report.jobName());
-            JobRecord job = controller.findJob();
             if (job != null && job.recoveryPoint().vector() != null) {
                 // Neither a slow worker nor its backlog delays the output of the others.
                 controller.interval.recordCheckpoint(
@@ -103,6 +115,9 @@ final class JobMonitors {
             return;
         }
         getMonitor(job.name()).handleCompletion(completion);
+        if (job.laneCommits() != null) {
+            return;
+        }
         CheckpointTracker tracker = controller.getTracker(job);
         long oldestEpoch = tracker.getOldestEpochInProgress();
         getPhases(job.name())

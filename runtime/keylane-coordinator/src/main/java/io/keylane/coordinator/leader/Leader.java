@@ -135,8 +135,7 @@ public final class Leader implements MessageHandler {
         } else if (message instanceof WorkerReport report) {
             storage.recovery.recordWorkerAttempt(report.jobName(), report.attempt());
             JobController controller = controllers.claimWorker(senderName, report.jobName());
-            monitors.getPhases(report.jobName())
-                    .handleAcknowledgments(senderName, report.attempt(), report.acknowledgments());
+            monitors.handleAcknowledgments(controller, senderName, report);
             controller.handleReport(senderName, report);
             monitors.updateProgress(controller);
         } else if (message instanceof ControlMessage.GuestReport guest

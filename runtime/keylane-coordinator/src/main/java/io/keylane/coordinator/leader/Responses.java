@@ -37,7 +37,8 @@ final class Responses {
                                 offset.source(), offset.partition(), offset.offset()))
                         .toList(),
                 checkpoint.declineReason(),
-                checkpoint.isUnaligned());
+                checkpoint.isUnaligned(),
+                checkpoint.isCommittedByLanes());
     }
 
     static Incident describeIncident(StoredIncident incident) {

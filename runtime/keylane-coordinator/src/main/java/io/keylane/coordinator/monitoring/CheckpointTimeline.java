@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The times of one checkpoint on the leader and on each worker. No two clocks are compared: a worker's steps are counted
- * back from the arrival of its acknowledgment at the leader.
+ * back from the arrival of its acknowledgment at the leader. If lanes commit, no trigger or acknowledgment marks an epoch at the leader,
+ * so each worker's steps count from its own trigger.
  */
 public final class CheckpointTimeline {
     private final Map<String, Long> acknowledgmentNanosByWorker = new HashMap<>();
@@ -25,6 +26,7 @@ public final class CheckpointTimeline {
     private long triggerNanos;
     private long commitNanos;
     private int workerCount;
+    private boolean hasLaneCommits;
     /** Null before the commit. */
     private @Nullable CheckpointId checkpoint;
 
@@ -39,9 +41,17 @@ public final class CheckpointTimeline {
         workerCount = attemptWorkerCount;
     }
 
+    /** Makes this the timeline of an epoch that {@code laneCount} lanes commit by themselves. */
+    static CheckpointTimeline createForLanes(CheckpointId epoch, int laneCount) {
+        var timeline = new CheckpointTimeline();
+        timeline.recordCommit(epoch, 0, 0, laneCount);
+        timeline.hasLaneCommits = true;
+        return timeline;
+    }
+
     /** Returns whether the times of all workers are now known. Those of a worker that commits by itself may precede the commit. */
     boolean addTimes(String workerName, EpochTimes times) {
-        if (!acknowledgmentNanosByWorker.containsKey(workerName)) {
+        if (!hasLaneCommits && !acknowledgmentNanosByWorker.containsKey(workerName)) {
             return false;
         }
         timesByWorker.put(workerName, times);
@@ -70,7 +80,11 @@ public final class CheckpointTimeline {
         long drainedMicros = Math.max(alignedMicros, getEndMicros(lastDrained, EpochTimes::drainedMicros));
         String lastDurable = findLastWorker(EpochTimes::durableMicros);
         long durableMicros = Math.max(drainedMicros, getEndMicros(lastDurable, EpochTimes::durableMicros));
-        long committedMicros = Math.max(durableMicros, (commitNanos - triggerNanos) / 1000);
+        long committedMicros = Math.max(
+                durableMicros,
+                hasLaneCommits
+                        ? getTimes(findLastWorker(EpochTimes::completedMicros)).completedMicros()
+                        : (commitNanos - triggerNanos) / 1000);
         String lastPublisher = findMaxWorker(name -> getWorkerMicros(name, CheckpointPhase.PUBLICATION));
         return List.of(
                 new PhaseDuration(
@@ -106,6 +120,9 @@ public final class CheckpointTimeline {
     /** Returns the time from the leader's trigger until the worker finished {@code step}. */
     private long getEndMicros(String workerName, ToLongFunction<EpochTimes> step) {
         EpochTimes times = getTimes(workerName);
+        if (hasLaneCommits) {
+            return step.applyAsLong(times);
+        }
         long acknowledgmentNanos = Objects.requireNonNull(acknowledgmentNanosByWorker.get(workerName));
         return Math.max(
                 0, (acknowledgmentNanos - triggerNanos) / 1000 - times.durableMicros() + step.applyAsLong(times));

@@ -68,6 +68,16 @@ public final class PhaseMonitor {
         }
     }
 
+    /** Must precede {@link #handleReport} in an attempt whose lanes commit. It replaces the acknowledgments and the commits. */
+    public void addLaneEpochs(PhaseReport report, int laneCount) {
+        for (EpochTimes times : report.epochs()) {
+            pendingTimelines.computeIfAbsent(
+                    new CheckpointId(report.attempt(), times.epoch()),
+                    epoch -> CheckpointTimeline.createForLanes(epoch, laneCount));
+            removeOldest(pendingTimelines, MAX_PENDING_COUNT);
+        }
+    }
+
     /** {@code onFinished} receives the phases of each checkpoint for which {@code report} was the last one missing. */
     public void handleReport(
             String workerName, PhaseReport report, BiConsumer<CheckpointTimeline, List<PhaseDuration>> onFinished) {

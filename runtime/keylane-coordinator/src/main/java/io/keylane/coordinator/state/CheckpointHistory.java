@@ -68,7 +68,11 @@ public final class CheckpointHistory {
         }
         CompleteCheckpoint completion = update.findCompletion();
         if (completion != null) {
-            addSummary(summarizeCompletion(completion, updated, previous.isPartial(completion.checkpoint())));
+            addSummary(summarizeCompletion(
+                    completion,
+                    updated,
+                    previous.isPartial(completion.checkpoint()),
+                    previous.mayHaveUnrecordedCommits()));
         } else if (update instanceof Change.CommitEdit commit) {
             recordEdit(updated, commit.epochMillis());
         }
@@ -92,7 +96,8 @@ public final class CheckpointHistory {
                     false,
                     job.recoveryPoint().findLoggedVector() != null,
                     0,
-                    true));
+                    true,
+                    false));
         }
     }
 
@@ -129,7 +134,7 @@ public final class CheckpointHistory {
     }
 
     private static StoredCheckpoint summarizeCompletion(
-            CompleteCheckpoint completion, JobRecord job, boolean isPartial) {
+            CompleteCheckpoint completion, JobRecord job, boolean isPartial, boolean isCommittedByLanes) {
         RecoveryPoint point = job.recoveryPoint();
         long epochOffset = point.epochOffset();
         var checkpoint = new CheckpointId(completion.checkpoint().attempt(), job.decidedEpoch());
@@ -147,6 +152,7 @@ public final class CheckpointHistory {
                 isPartial,
                 point.findLoggedVector() != null,
                 job.attempt().getContinuedAttempt(),
-                false);
+                false,
+                isCommittedByLanes);
     }
 }

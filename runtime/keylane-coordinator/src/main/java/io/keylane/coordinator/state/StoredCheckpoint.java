@@ -26,7 +26,8 @@ public record StoredCheckpoint(
         boolean isPartial,
         boolean isUnaligned,
         int continuedAttempt,
-        boolean isEdit) {
+        boolean isEdit,
+        boolean isCommittedByLanes) {
     HistoryPosition getPosition() {
         return new HistoryPosition(new CheckpointId(attempt, epoch), isPartial ? epoch + epochOffset : 0);
     }
@@ -46,7 +47,8 @@ public record StoredCheckpoint(
                 isPartial,
                 isUnaligned,
                 continuedAttempt,
-                isEdit);
+                isEdit,
+                isCommittedByLanes);
     }
 
     /** The ordinals are stored. */

@@ -195,6 +195,7 @@ class DiagnosisTest {
                 durationMillis,
                 List.of(),
                 "",
+                false,
                 false);
     }
 

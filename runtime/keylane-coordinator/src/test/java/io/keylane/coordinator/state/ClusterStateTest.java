@@ -136,7 +136,7 @@ final class ClusterStateTest {
         applyChange(createCompletion(1, 1, 1, 0));
 
         fillHistory(epoch -> new StoredCheckpoint(
-                "2-" + epoch, 2, epoch, Outcome.REPLAYED, 0, 0, 0, List.of(), "", 0, false, true, 0, false));
+                "2-" + epoch, 2, epoch, Outcome.REPLAYED, 0, 0, 0, List.of(), "", 0, false, true, 0, false, false));
 
         assertThat(state.getHistory("job").listCheckpoints(null, Integer.MAX_VALUE))
                 .hasSize(CheckpointHistory.MAX_CHECKPOINT_COUNT)
@@ -274,7 +274,7 @@ final class ClusterStateTest {
     private static StoredCheckpoint createOutcome(long epoch, List<SourceOffset> offsets, String declineReason) {
         Outcome outcome = declineReason.isEmpty() ? Outcome.COMPLETED : Outcome.DECLINED;
         return new StoredCheckpoint(
-                "1-" + epoch, 1, epoch, outcome, 0, 0, 0, offsets, declineReason, 0, false, false, 0, false);
+                "1-" + epoch, 1, epoch, outcome, 0, 0, 0, offsets, declineReason, 0, false, false, 0, false, false);
     }
 
     /** Returns the outcomes that a log with only the job's creation has after the restoration. */

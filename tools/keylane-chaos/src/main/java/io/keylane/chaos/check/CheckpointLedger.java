@@ -5,7 +5,9 @@ import io.keylane.coordinator.admin.CheckpointSummary.Outcome;
 import io.keylane.coordinator.admin.CheckpointSummary.SourceOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Every checkpoint outcome that a coordinator has reported. A reported outcome must never change or disappear, and the
@@ -13,6 +15,9 @@ import java.util.List;
  */
 public final class CheckpointLedger {
     static final String PAYMENTS = "payments";
+
+    /** The most outcomes that a {@link History} returns. */
+    public static final int PAGE_SIZE = 4096;
 
     /** Each poll repeats this many known outcomes, which reveals a coordinator log that has lost its end. */
     private static final int OVERLAP_COUNT = 200;
@@ -29,23 +34,39 @@ public final class CheckpointLedger {
     private final List<CheckpointSummary> outcomes = new ArrayList<>();
     private final List<CheckpointSummary> completed = new ArrayList<>();
 
+    /** When the last poll began that has covered all visible output. */
+    private long completePollEpochMillis;
+
+    private final Map<String, Long> earliestOutputMillisByIdentifier = new HashMap<>();
+
     public CheckpointLedger(Violations violations) {
         this.violations = violations;
     }
 
     /** A deposed leader may return a prefix of the known outcomes. Only one thread at a time may poll. */
     public void pollHistory(History history) {
+        long startEpochMillis = System.currentTimeMillis();
         int startIndex;
         String after;
         synchronized (this) {
             startIndex = Math.max(0, outcomes.size() - OVERLAP_COUNT);
             after = startIndex == 0 ? "0-0" : outcomes.get(startIndex - 1).identifier();
         }
-        addOutcomes(startIndex, history.listAfter(after));
+        addOutcomes(startIndex, history.listAfter(after), startEpochMillis);
     }
 
     public synchronized List<CheckpointSummary> getCompleted() {
         return List.copyOf(completed);
+    }
+
+    /**
+     * Returns the time before which no output of a completed checkpoint may be visible. Lanes publish before the record, but a listing covers
+     * all output that was visible when it began.
+     */
+    public synchronized long getEarliestOutputMillis(CheckpointSummary checkpoint) {
+        return checkpoint.isCommittedByLanes()
+                ? earliestOutputMillisByIdentifier.getOrDefault(checkpoint.identifier(), 0L)
+                : checkpoint.completionEpochMillis();
     }
 
     public synchronized int getDeclinedCount() {
@@ -90,7 +111,7 @@ public final class CheckpointLedger {
         return 0;
     }
 
-    private synchronized void addOutcomes(int startIndex, List<CheckpointSummary> reported) {
+    private synchronized void addOutcomes(int startIndex, List<CheckpointSummary> reported, long startEpochMillis) {
         int index = startIndex;
         for (CheckpointSummary outcome : reported) {
             if (index < outcomes.size() && !outcomes.get(index).equals(outcome)) {
@@ -100,8 +121,16 @@ public final class CheckpointLedger {
                 outcomes.subList(index, outcomes.size()).clear();
             }
             if (index++ == outcomes.size()) {
+                earliestOutputMillisByIdentifier.put(outcome.identifier(), completePollEpochMillis);
                 appendOutcome(outcome);
             }
+        }
+        // A full page may omit later outcomes, and so may a deposed leader that knows of no lane commits.
+        if (!reported.isEmpty()
+                && reported.size() < PAGE_SIZE
+                && index == outcomes.size()
+                && reported.get(reported.size() - 1).isCommittedByLanes()) {
+            completePollEpochMillis = startEpochMillis;
         }
     }
 

@@ -6,13 +6,15 @@ import java.util.List;
 /** Relates the scores of one input partition to the first checkpoint that covers their offsets. */
 public final class VisibilityCheck {
     private final List<CheckpointSummary> completed;
+    private final CheckpointLedger ledger;
     private final int partition;
     private final Violations violations;
     private int checkpointIndex;
 
-    /** {@code completed} holds all completed checkpoints, in order. */
-    public VisibilityCheck(List<CheckpointSummary> completed, int partition, Violations violations) {
-        this.completed = completed;
+    /** {@code ledger} holds all completed checkpoints. */
+    public VisibilityCheck(CheckpointLedger ledger, int partition, Violations violations) {
+        this.ledger = ledger;
+        this.completed = ledger.getCompleted();
         this.partition = partition;
         this.violations = violations;
     }
@@ -29,12 +31,12 @@ public final class VisibilityCheck {
             return;
         }
         CheckpointSummary checkpoint = completed.get(checkpointIndex);
-        if (visibleEpochMillis < checkpoint.completionEpochMillis()) {
+        long earliestMillis = ledger.getEarliestOutputMillis(checkpoint);
+        if (visibleEpochMillis < earliestMillis) {
             addViolation(
                     offset,
                     "was visible %d ms before checkpoint %s completed"
-                            .formatted(
-                                    checkpoint.completionEpochMillis() - visibleEpochMillis, checkpoint.identifier()));
+                            .formatted(earliestMillis - visibleEpochMillis, checkpoint.identifier()));
         }
     }
 

@@ -11,6 +11,11 @@ final class Checkpoints {
 
     /** The checkpoint is triggered 10 ms before {@code completionEpochMillis}. */
     static CheckpointSummary createCompleted(int attempt, long epoch, long offset, long completionEpochMillis) {
+        return createCompleted(attempt, epoch, offset, completionEpochMillis, false);
+    }
+
+    static CheckpointSummary createCompleted(
+            int attempt, long epoch, long offset, long completionEpochMillis, boolean isCommittedByLanes) {
         return new CheckpointSummary(
                 attempt + "-" + epoch,
                 attempt,
@@ -21,6 +26,7 @@ final class Checkpoints {
                 completionEpochMillis,
                 List.of(new SourceOffset("payments", 0, offset)),
                 "",
-                false);
+                false,
+                isCommittedByLanes);
     }
 }

@@ -568,6 +568,7 @@ public final class CheckpointTracker {
                 false,
                 false,
                 job.attempt().getContinuedAttempt(),
+                false,
                 false);
     }
 }

@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader.checkpoint;
 
 import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.LaneSchedule;
 import java.time.Duration;
@@ -45,6 +46,7 @@ public final class LaneRecorder {
     private @Nullable LaneSchedule schedule;
     private long recordNanos;
     private long reportNumber;
+    private boolean isLastRecordAwaited = true;
 
     public LaneRecorder(LeaderContext context) {
         this.context = context;
@@ -95,8 +97,18 @@ public final class LaneRecorder {
                         && tracker.getTriggeredEpoch() + tracker.getMaxOpenCount() > schedule.epochLimit());
     }
 
-    public void handleRecordProposal() {
+    public void handleRecordProposal(JobRecord job, CheckpointTracker tracker) {
         recordNanos = context.clock.getNanos();
+        isLastRecordAwaited = isRecordAwaited(job, tracker);
+    }
+
+    /** Returns whether the answers to the next reports announce the commit of {@code change} early enough. */
+    public boolean isRoutineRecord(Change change) {
+        return schedule != null
+                && !isLastRecordAwaited
+                && change instanceof Change.CompleteCheckpoint completion
+                && !completion.isPinned()
+                && !completion.workerEpochs().isEmpty();
     }
 
     /** The caller must send the new {@link #getReportNumber} to the lanes. */

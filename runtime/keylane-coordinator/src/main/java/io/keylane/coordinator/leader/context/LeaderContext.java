@@ -8,6 +8,7 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,11 @@ public final class LeaderContext {
     /** Returns the term of this leader's directives, which also exceeds those of the leaders of a lost log. */
     public long getDirectiveTerm() {
         return term + state.getIdentity().termOffset();
+    }
+
+    /** Returns how long a node's reports need no answer after a directive. Lanes wait for none, so each second report gets one. */
+    public Duration getAnswerInterval(boolean hasLaneCommits) {
+        return timeouts.tick().multipliedBy(hasLaneCommits ? 3 : 1);
     }
 
     public long allocateSequenceNumber() {

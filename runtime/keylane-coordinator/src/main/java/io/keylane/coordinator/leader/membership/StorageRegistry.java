@@ -57,6 +57,7 @@ public final class StorageRegistry {
         StorageReport report;
 
         long lastBroadcastNanos;
+        long lastDirectiveNanos;
         long nextZoneProposalNanos;
         long lastAvailableNanos = context.clock.getNanos();
 
@@ -152,7 +153,12 @@ public final class StorageRegistry {
         }
         recordZone(node);
         sendPlacements(report);
-        if (isNewProcess || context.clock.hasElapsed(node.lastBroadcastNanos, context.timeouts.tick())) {
+        boolean hasOnlyLaneCommits =
+                !report.jobs().isEmpty() && context.state.getJobs().stream().allMatch(JobRecord::permitsLaneCommits);
+        if (isNewProcess
+                || context.clock.hasElapsed(
+                        hasOnlyLaneCommits ? node.lastDirectiveNanos : node.lastBroadcastNanos,
+                        context.getAnswerInterval(hasOnlyLaneCommits))) {
             sendDirective(report);
         }
         recovery.handleReport(report);
@@ -440,6 +446,10 @@ public final class StorageRegistry {
     }
 
     private void sendDirective(StorageReport report) {
+        getNode(report.endpoint()).lastDirectiveNanos = context.clock.getNanos();
+        if (directivesByJob.size() > context.state.getJobs().size()) {
+            directivesByJob.clear();
+        }
         List<StorageJobDirective> jobs = getJobsOfNode(report).stream()
                 .map(job -> directivesByJob.computeIfAbsent(job, StorageRegistry::createJobDirective))
                 .toList();
