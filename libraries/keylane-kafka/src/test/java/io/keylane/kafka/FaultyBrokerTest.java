@@ -77,6 +77,44 @@ class FaultyBrokerTest {
         }
     }
 
+    @ParameterizedTest(name = "isTakenOver={0}")
+    @ValueSource(booleans = {false, true})
+    @Timeout(120)
+    void publishesOnceAfterLossOfRecordsThatOnlyLeaderAcknowledged(boolean isTakenOver) throws Exception {
+        try (var topic =
+                new OpenTopic(kafka.getBootstrapServers(), "lost-" + isTakenOver, TestOutput.SEQUENCE_CONFIG)) {
+            kafka.setPaused(1, true);
+            kafka.setPaused(2, true);
+            // The followers' pending fetches may still receive the first record.
+            topic.publishAnnouncedValues("b", "c", "d");
+            kafka.setPaused(FAULTY_BROKER_ID, true);
+            kafka.setPaused(1, false);
+            kafka.setPaused(2, false);
+            kafka.awaitActiveBrokers(List.of(1, 2));
+
+            if (isTakenOver) {
+                topic.writer.close();
+                topic.takeOverStream(1);
+                assertThat(topic.writer.readProgress()).containsExactly(1);
+                topic.publishAnnouncedValues("b", "c", "d");
+            }
+            topic.writer.storeProgress(true);
+
+            assertThat(topic.reader.readThrough("d")).containsExactly("a", "b", "c", "d");
+            topic.writer.close();
+            topic.takeOverStream(2);
+            assertThat(topic.writer.readProgress()).containsExactly('d');
+            topic.writer.startAttempt(new byte[1]);
+            topic.publishValue(0, "e");
+            assertThat(topic.reader.readThrough("e")).containsExactly("a", "b", "c", "d", "e");
+        } finally {
+            for (int brokerId : ReplicatedKafka.BROKER_IDS) {
+                kafka.setPaused(brokerId, false);
+            }
+            kafka.awaitActiveBrokers(ReplicatedKafka.BROKER_IDS);
+        }
+    }
+
     @Test
     @Timeout(60)
     void holdsRecordsWhileOnlyBrokersWithoutControllerAnswer() throws Exception {
@@ -183,6 +221,15 @@ class FaultyBrokerTest {
             expectedValues.add(value);
             if (writer.defersProgress()) {
                 writer.storeProgress(false);
+            }
+        }
+
+        /** The progress of each value is its first character. */
+        void publishAnnouncedValues(String... values) {
+            for (String value : values) {
+                writer.announcePublication();
+                TestOutput.publishRecords(sink, writer, List.of(value), value.charAt(0));
+                assertThat(writer.getPendingPublicationCount()).isZero();
             }
         }
 

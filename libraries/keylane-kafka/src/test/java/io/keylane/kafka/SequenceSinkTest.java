@@ -63,6 +63,29 @@ class SequenceSinkTest extends BrokerFixture {
     }
 
     @Test
+    void storesProgressOfAnnouncedPublicationsOnlyAfterTheirRepetitionIsAnswered() throws Exception {
+        try (StreamWriter former = startAttempt()) {
+            publishValues(former, 1, "a");
+            former.announcePublication();
+            publishValues(former, 2, "unconfirmed");
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE, text -> text.contains("unconfirmed"));
+            var store = CompletableFuture.runAsync(() -> former.storeProgress(false));
+            RequestProxy.HeldRequest repetition = interception.get();
+
+            former.announcePublication();
+            publishValues(former, 3, "c");
+            assertThat(store).isNotDone();
+            repetition.deliverRequest();
+            repetition.client().close();
+            store.get();
+        }
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(3);
+            assertVisibleOutput(current, "a", "unconfirmed", "c");
+        }
+    }
+
+    @Test
     void publishesOnceWhileFormerWriterRacesWithOtherBatchBoundaries() throws Exception {
         String[] values = IntStream.range(0, 420).mapToObj(Integer::toString).toArray(String[]::new);
         try (StreamWriter former = startAttempt();

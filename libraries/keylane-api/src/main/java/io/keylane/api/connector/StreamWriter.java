@@ -35,7 +35,8 @@ public interface StreamWriter extends AutoCloseable {
 
     /**
      * Publishes {@code records} in order, and returns once they are visible. It stores {@code progress} atomically with
-     * them, unless the writer {@linkplain #defersProgress defers} that and there is a record.
+     * them, unless the writer {@linkplain #defersProgress defers} that and there is a record. Such a writer may return from an {@linkplain
+     * #announcePublication announced} call once the destination has accepted the records, and then repeats those that it loses.
      */
     void publishRecords(EncodedRecords records, byte[] progress);
 
@@ -45,7 +46,7 @@ public interface StreamWriter extends AutoCloseable {
      */
     default void announcePublication() {}
 
-    /** Returns how many of the last publications have returned early and are not yet visible. Does not block. */
+    /** Returns how many of the last publications have returned early, before their records were accepted. Does not block. */
     default int getPendingPublicationCount() {
         return 0;
     }
@@ -59,7 +60,7 @@ public interface StreamWriter extends AutoCloseable {
     }
 
     /**
-     * Stores the deferred progress of all visible publications. A second thread calls it, while
+     * Stores the deferred progress of all publications that have returned and are not pending, once their records are durable. A second thread calls it, while
      * publishing continues.
      *
      * @param isFinal whether to end the deferral; a later publication may begin it again, which the writer stores first

@@ -1,7 +1,6 @@
 package io.keylane.kafka.publish;
 
 import io.keylane.api.connector.ConnectorException;
-import io.keylane.kafka.client.BrokerCall;
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
@@ -9,7 +8,6 @@ import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,32 +17,24 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends requests with one batch per partition. A broker serves a connection's requests one after
- * another, so only a partition's first and last batches wait for replication; the last one confirms all before it.
+ * Sends requests with one batch per partition. A broker serves a connection's requests one after another, so at most a partition's
+ * first and last batches wait for replication; the last one confirms all before it. A {@link BatchRepeater} can do that instead.
  *
- * <p>Full batches are pipelined, so that compression, transfer and the broker's work overlap. Smaller ones wait while their leader
- * replicates a request, and grow meanwhile.
+ * <p>Full batches are pipelined, so that compression, transfer and the broker's work overlap. Smaller ones wait for their leader's
+ * response, and grow meanwhile.
  */
 final class BatchSender {
-    private static final short ALL_REPLICAS = -1;
-    private static final short LEADER_ONLY = 1;
-    private static final short MIN_VERSION = ProduceRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2 + 1;
-
     private final BrokerClient client;
     private final ProducerSettings settings;
     private final TopicCatalog catalog;
     private final @Nullable String transactionalId;
     /** In the order of sending. */
-    private final Map<BrokerCall, Request> requestsInFlight = new LinkedHashMap<>();
+    private final List<ProduceCall> callsInFlight = new ArrayList<>();
 
     /** {@code transactionalId} is null for partitions that are published with sequences. */
     BatchSender(
@@ -60,18 +50,40 @@ final class BatchSender {
         sendRecords(outputs, () -> false);
     }
 
-    /** Also returns once {@code hasNextCall} holds. That call continues the requests, and must include all unconfirmed outputs. */
-    void sendRecords(List<PartitionOutput> outputs, BooleanSupplier hasNextCall) {
+    /** Also returns once {@code mayReturn} holds. The next call continues the requests, and must include all unconfirmed outputs. */
+    void sendRecords(List<PartitionOutput> outputs, BooleanSupplier mayReturn) {
+        sendBatches(outputs, PartitionOutput::hasUnconfirmedRecords, false, mayReturn);
+    }
+
+    /** Likewise, but a leader's acknowledgment suffices. With {@code defersConfirmation}, the last batches need no {@code acks=all}. */
+    void sendToLeaders(List<PartitionOutput> outputs, boolean defersConfirmation, BooleanSupplier mayReturn) {
+        ClusterView view = client.getView();
+        outputs.forEach(output -> output.observeLeader(view));
+        sendBatches(
+                outputs,
+                PartitionOutput::hasUnacknowledgedRecords,
+                defersConfirmation && permitsPipelining(),
+                mayReturn);
+    }
+
+    private void sendBatches(
+            List<PartitionOutput> outputs,
+            Predicate<PartitionOutput> isUnfinished,
+            boolean defersConfirmation,
+            BooleanSupplier mayReturn) {
         var retries = new RetryLoop(client, "send output", settings.deliveryTimeoutMillis());
-        while (outputs.stream().anyMatch(PartitionOutput::hasUnconfirmedRecords) && !hasNextCall.getAsBoolean()) {
-            List<PartitionOutput> unconfirmed = outputs.stream()
-                    .filter(PartitionOutput::hasUnconfirmedRecords)
-                    .toList();
+        while (outputs.stream().anyMatch(isUnfinished) && !mayReturn.getAsBoolean()) {
+            List<PartitionOutput> unfinished =
+                    outputs.stream().filter(isUnfinished).toList();
+            // No further batch would confirm these.
+            unfinished.stream()
+                    .filter(output -> !output.hasUnacknowledgedRecords())
+                    .forEach(PartitionOutput::invalidatePosition);
             long epochMillis = System.currentTimeMillis();
-            if (validatePositions(unconfirmed, epochMillis, retries)) {
-                if (startRequests(unconfirmed, epochMillis, retries)) {
+            if (validatePositions(unfinished, epochMillis, retries)) {
+                if (startRequests(unfinished, defersConfirmation, epochMillis, retries)) {
                     client.flushCalls();
-                } else if (requestsInFlight.isEmpty() || !awaitAnyResponse(retries, hasNextCall)) {
+                } else if (callsInFlight.isEmpty() || !awaitAnyResponse(retries, mayReturn)) {
                     retries.waitBeforeRetry();
                 }
             }
@@ -124,7 +136,8 @@ final class BatchSender {
     }
 
     /** Starts at most one request per leader, and returns whether there was any. */
-    private boolean startRequests(List<PartitionOutput> outputs, long epochMillis, RetryLoop retries) {
+    private boolean startRequests(
+            List<PartitionOutput> outputs, boolean defersConfirmation, long epochMillis, RetryLoop retries) {
         ClusterView view = client.getView();
         Map<Node, List<PartitionOutput>> outputsByLeader = new HashMap<>();
         for (PartitionOutput output : outputs) {
@@ -141,15 +154,23 @@ final class BatchSender {
                         .add(output);
             }
         }
-        outputsByLeader.entrySet().removeIf(entry -> !acceptsRequest(entry.getKey(), entry.getValue()));
+        outputsByLeader
+                .entrySet()
+                .removeIf(entry -> !acceptsRequest(entry.getKey(), entry.getValue(), defersConfirmation));
         outputsByLeader.forEach((leader, leaderOutputs) -> {
-            var request = new Request();
-            leaderOutputs.forEach(output -> request.addBatch(output, epochMillis));
-            requestsInFlight.put(
-                    client.startCall(
-                            leader,
-                            new ProduceRequest.Builder(MIN_VERSION, ApiKeys.PRODUCE.latestVersion(), request.data)),
-                    request);
+            var call = new ProduceCall(leader, settings, transactionalId);
+            for (PartitionOutput output : leaderOutputs) {
+                PartitionBuffer.Batch batch = output.buildBatch(epochMillis);
+                // A batch that does not fit waits for the next round.
+                if (call.hasCapacity(batch)) {
+                    if (output.beginBatch(batch, defersConfirmation, epochMillis)) {
+                        call.requireReplication();
+                    }
+                    call.addBatch(new SentBatch(output, batch, output.getSentCount()));
+                }
+            }
+            call.startCall(client);
+            callsInFlight.add(call);
         });
         return !outputsByLeader.isEmpty();
     }
@@ -159,117 +180,59 @@ final class BatchSender {
         return transactionalId != null || !catalog.mayHaveKafka40Broker();
     }
 
-    private boolean acceptsRequest(Node leader, List<PartitionOutput> outputs) {
+    private boolean acceptsRequest(Node leader, List<PartitionOutput> outputs, boolean defersConfirmation) {
         int requestCount = 0;
-        boolean isReplicating = false;
-        for (var entry : requestsInFlight.entrySet()) {
-            if (entry.getKey().getNode().equals(leader)) {
+        boolean delaysSmallBatches = false;
+        for (ProduceCall call : callsInFlight) {
+            if (call.getLeader().equals(leader)) {
                 requestCount++;
-                isReplicating |= entry.getValue().data.acks() == ALL_REPLICAS;
+                delaysSmallBatches |= defersConfirmation || call.awaitsReplication();
             }
         }
         return requestCount < BrokerClient.MAX_REQUESTS_PER_CONNECTION
-                && (!isReplicating || outputs.stream().anyMatch(PartitionOutput::hasFullBatch));
+                && (!delaysSmallBatches || outputs.stream().anyMatch(PartitionOutput::hasFullBatch));
     }
 
     /** Returns whether no batch has to be repeated. */
-    private boolean awaitAnyResponse(RetryLoop retries, BooleanSupplier hasNextCall) {
-        Predicate<Map.Entry<BrokerCall, Request>> hasEnded =
-                entry -> entry.getKey().isDone() || entry.getValue().hasOtherLeader(entry.getKey(), client.getView());
-        retries.waitUntil(() -> hasNextCall.getAsBoolean()
-                || requestsInFlight.entrySet().stream().anyMatch(hasEnded));
-        boolean isSuccessful = true;
-        for (BrokerCall call : requestsInFlight.entrySet().stream()
-                .filter(hasEnded)
-                .map(Map.Entry::getKey)
-                .toList()) {
-            isSuccessful &=
-                    Objects.requireNonNull(requestsInFlight.remove(call)).awaitResponse(call, retries);
+    private boolean awaitAnyResponse(RetryLoop retries, BooleanSupplier mayReturn) {
+        Predicate<ProduceCall> hasEnded = call -> call.hasEnded(client.getView());
+        retries.waitUntil(
+                () -> mayReturn.getAsBoolean() || callsInFlight.stream().anyMatch(hasEnded));
+        List<SentBatch> failed = new ArrayList<>();
+        for (ProduceCall call : callsInFlight.stream().filter(hasEnded).toList()) {
+            callsInFlight.remove(call);
+            call.awaitResults(retries, (sent, result) -> {
+                if (result == null || !handleResult(sent, result, call.awaitsReplication(), retries)) {
+                    sent.output().endBatch(false);
+                    failed.add(sent);
+                }
+            });
         }
-        return isSuccessful;
+        return failed.isEmpty();
     }
 
-    /** {@code endCount} is the number of the record after {@code batch}. */
-    private record SentBatch(PartitionOutput output, PartitionBuffer.Batch batch, long endCount) {}
-
-    private final class Request {
-        final ProduceRequestData data = new ProduceRequestData()
-                .setTransactionalId(transactionalId)
-                .setAcks(LEADER_ONLY)
-                .setTimeoutMs(settings.requestTimeoutMillis());
-        final Map<TopicPartition, SentBatch> unanswered = new HashMap<>();
-        final Map<Uuid, String> topicsById = new HashMap<>();
-        long byteCount;
-
-        /** A batch that does not fit waits for the next round. */
-        void addBatch(PartitionOutput output, long epochMillis) {
-            PartitionBuffer.Batch batch = output.buildBatch(epochMillis);
-            if (byteCount > 0 && byteCount + batch.bytes().sizeInBytes() > settings.maxRequestBytes()) {
-                return;
-            }
-            byteCount += batch.bytes().sizeInBytes();
-            TopicPartition partition = output.getPartition();
-            var topicData = data.topicData().find(partition.topic(), output.getTopicId());
-            if (topicData == null) {
-                topicData = new ProduceRequestData.TopicProduceData()
-                        .setName(partition.topic())
-                        .setTopicId(output.getTopicId());
-                data.topicData().add(topicData);
-                topicsById.put(output.getTopicId(), partition.topic());
-            }
-            topicData
-                    .partitionData()
-                    .add(new ProduceRequestData.PartitionProduceData()
-                            .setIndex(partition.partition())
-                            .setRecords(batch.bytes()));
-            if (output.beginBatch(batch)) {
-                data.setAcks(ALL_REPLICAS);
-            }
-            unanswered.put(partition, new SentBatch(output, batch, output.getSentCount()));
+    /** Returns whether the leader has appended the batch. */
+    private static boolean handleResult(
+            SentBatch sent,
+            ProduceResponseData.PartitionProduceResponse result,
+            boolean isReplicated,
+            RetryLoop retries) {
+        PartitionOutput output = sent.output();
+        Errors error = Errors.forCode(result.errorCode());
+        if (error == Errors.NONE) {
+            output.endBatch(true);
+            output.acknowledgeBatch(sent, isReplicated, result.baseOffset());
+        } else if ((error != Errors.MESSAGE_TOO_LARGE && error != Errors.RECORD_LIST_TOO_LARGE)
+                || !output.splitBatch(sent.batch())) {
+            // Another writer, a truncation or a pause of this process causes these, and a lookup resolves them.
+            boolean needsLookup = error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || error == Errors.INVALID_TIMESTAMP;
+            retries.recordError(
+                    needsLookup ? Errors.REQUEST_TIMED_OUT : error,
+                    "partition %s: %s"
+                            .formatted(
+                                    output.getPartition(),
+                                    Objects.requireNonNullElse(result.errorMessage(), error.message())));
         }
-
-        boolean hasOtherLeader(BrokerCall call, ClusterView view) {
-            return unanswered.keySet().stream()
-                    .anyMatch(partition -> !call.getNode().equals(view.findLeader(partition)));
-        }
-
-        boolean awaitResponse(BrokerCall call, RetryLoop retries) {
-            ProduceResponse response =
-                    retries.awaitResponse(call, ProduceResponse.class, view -> hasOtherLeader(call, view));
-            if (response != null) {
-                for (var topicResponse : response.data().responses()) {
-                    // Version 12 identifies a topic by name, and later versions by id.
-                    String topic = topicsById.getOrDefault(topicResponse.topicId(), topicResponse.name());
-                    topicResponse
-                            .partitionResponses()
-                            .forEach(
-                                    result -> handleResult(new TopicPartition(topic, result.index()), result, retries));
-                }
-            }
-            unanswered.values().forEach(sent -> sent.output.endBatch(false));
-            return unanswered.isEmpty();
-        }
-
-        private void handleResult(
-                TopicPartition partition, ProduceResponseData.PartitionProduceResponse result, RetryLoop retries) {
-            SentBatch sent = Objects.requireNonNull(unanswered.get(partition));
-            Errors error = Errors.forCode(result.errorCode());
-            if (error == Errors.NONE) {
-                unanswered.remove(partition);
-                sent.output.endBatch(true);
-                if (data.acks() == ALL_REPLICAS) {
-                    sent.output.confirmBatch(sent.batch, sent.endCount, result.baseOffset());
-                }
-            } else if ((error != Errors.MESSAGE_TOO_LARGE && error != Errors.RECORD_LIST_TOO_LARGE)
-                    || !sent.output.splitBatch(sent.batch)) {
-                // Another writer, a truncation or a pause of this process causes these, and a lookup resolves them.
-                boolean needsLookup = error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || error == Errors.INVALID_TIMESTAMP;
-                retries.recordError(
-                        needsLookup ? Errors.REQUEST_TIMED_OUT : error,
-                        "partition %s: %s"
-                                .formatted(
-                                        partition, Objects.requireNonNullElse(result.errorMessage(), error.message())));
-            }
-        }
+        return error == Errors.NONE;
     }
 }

@@ -121,6 +121,10 @@ final class PartitionBuffer {
         return records.getSize() - batchStart;
     }
 
+    int getRetainedBytes() {
+        return records.getSize() - removedBytes;
+    }
+
     boolean hasFullBatch() {
         return getUnsentBytes() >= maxBatchBytes;
     }

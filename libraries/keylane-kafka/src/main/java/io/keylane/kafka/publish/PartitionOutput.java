@@ -10,6 +10,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stream's position in one partition. Records are numbered from 0, and a record's sequence follows from its number, so
@@ -19,7 +20,8 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
  *
  * <ul>
  *   <li>Only an {@code acks=all} response or a lookup raises {@code confirmedCount}.
- *   <li>A batch is built only under a valid position: one from a recent lookup, with no error since. A broker without state for
+ *   <li>A record stays in the buffer until it is confirmed, because a leader that has acknowledged it alone may lose it.
+ *   <li>A batch is built or repeated only under a valid position: one from a recent lookup, with no error since. A broker without state for
  *       the producer would append any sequence.
  *   <li>The first batch under each position has {@code acks=all} and is alone in flight, so any later leader has state and refuses a gap.
  *   <li>A lookup is applied only while no batch is in flight.
@@ -32,6 +34,9 @@ final class PartitionOutput {
     private static final long MAX_RECORDS_PER_INTERVAL = 1L << 28;
 
     private static final long INVALID_POSITION = 0;
+
+    /** After this time without a confirmation, publications wait for one, so that a stalled follower causes backpressure. */
+    private static final long MAX_UNCONFIRMED_MILLIS = 2000;
 
     private final TopicPartition partition;
     private final Uuid topicId;
@@ -48,6 +53,12 @@ final class PartitionOutput {
     private long sentCount;
 
     private int inFlightBatchCount;
+
+    /** The last unconfirmed batch that the leader has acknowledged under the current position. */
+    private @Nullable SentBatch acknowledgedBatch;
+
+    /** When the first batch after the last confirmation was sent, or 0. */
+    private long unconfirmedEpochMillis;
 
     /** The number of the record with sequence 0. */
     private long sequenceBase;
@@ -137,6 +148,25 @@ final class PartitionOutput {
         return confirmedCount < recordCount;
     }
 
+    /** Includes the confirmed records. It falls when the position becomes invalid. */
+    long getAcknowledgedCount() {
+        return acknowledgedBatch == null ? confirmedCount : acknowledgedBatch.endCount();
+    }
+
+    boolean hasUnacknowledgedRecords() {
+        return getAcknowledgedCount() < recordCount;
+    }
+
+    int getUnconfirmedBytes() {
+        return buffer.getRetainedBytes();
+    }
+
+    /** Returns the batch whose repetition would confirm all acknowledged records, or null. */
+    @Nullable
+    SentBatch findRepeatableBatch(long epochMillis) {
+        return hasValidPosition(epochMillis) ? acknowledgedBatch : null;
+    }
+
     boolean isAheadOfRecords() {
         return confirmedCount > recordCount;
     }
@@ -204,6 +234,7 @@ final class PartitionOutput {
 
     void invalidatePosition() {
         lookupEpochMillis = INVALID_POSITION;
+        acknowledgedBatch = null;
     }
 
     /** Continues after the records that a lookup has found, which began at {@code epochMillis}. */
@@ -285,12 +316,14 @@ final class PartitionOutput {
     }
 
     /** Returns whether {@code batch}, which was built last, needs {@code acks=all}. */
-    boolean beginBatch(PartitionBuffer.Batch batch) {
+    boolean beginBatch(PartitionBuffer.Batch batch, boolean defersConfirmation, long epochMillis) {
         buffer.advanceBatch(batch);
         inFlightBatchCount++;
         sentCount += batch.recordCount();
         intervalRecordCount += batch.recordCount();
-        return !hasReplicatedBatch || buffer.getUnsentBytes() == 0;
+        unconfirmedEpochMillis = unconfirmedEpochMillis == 0 ? epochMillis : unconfirmedEpochMillis;
+        boolean isDeferred = defersConfirmation && epochMillis - unconfirmedEpochMillis < MAX_UNCONFIRMED_MILLIS;
+        return !hasReplicatedBatch || (buffer.getUnsentBytes() == 0 && !isDeferred);
     }
 
     long getSentCount() {
@@ -309,14 +342,26 @@ final class PartitionOutput {
         return buffer.splitBatch(batch);
     }
 
-    /** The in-sync replicas have {@code batch}, which ends at {@code count}. After an earlier batch has failed, only a lookup counts. */
-    void confirmBatch(PartitionBuffer.Batch batch, long count, long baseOffset) {
+    /** After an earlier batch has failed, only a lookup counts. */
+    void acknowledgeBatch(SentBatch sent, boolean isReplicated, long baseOffset) {
         if (lookupEpochMillis != INVALID_POSITION) {
-            hasReplicatedBatch = true;
+            acknowledgedBatch = sent;
+            if (isReplicated) {
+                hasReplicatedBatch = true;
+                confirmBatch(sent, baseOffset);
+            }
+        }
+    }
+
+    /** The in-sync replicas have {@code sent}. It has no effect if those records are to be sent again. */
+    void confirmBatch(SentBatch sent, long baseOffset) {
+        if (sent.endCount() > confirmedCount && sent.endCount() <= getAcknowledgedCount()) {
+            acknowledgedBatch = sent.endCount() < getAcknowledgedCount() ? acknowledgedBatch : null;
+            unconfirmedEpochMillis = 0;
             confirmedOffset = baseOffset;
-            searchOffset = baseOffset + batch.recordCount();
-            confirmedCount = count;
-            buffer.removeThrough(batch);
+            searchOffset = baseOffset + sent.batch().recordCount();
+            confirmedCount = sent.endCount();
+            buffer.removeThrough(sent.batch());
         }
     }
 
@@ -324,6 +369,8 @@ final class PartitionOutput {
         buffer.removeRecords(count - confirmedCount);
         confirmedCount = count;
         sentCount = count;
+        acknowledgedBatch = null;
+        unconfirmedEpochMillis = 0;
     }
 
     /** Returns the count nearest to {@code confirmedCount} whose last record has {@code lastSequence}. Sequences have 31 bits. */

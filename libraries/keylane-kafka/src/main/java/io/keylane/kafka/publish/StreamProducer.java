@@ -2,6 +2,7 @@ package io.keylane.kafka.publish;
 
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.ClusterView;
 import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.HashMap;
@@ -12,9 +13,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -25,12 +28,20 @@ import org.jspecify.annotations.Nullable;
  * follows later: the next writer is given the same records again, numbers them alike, and drops those that a partition has. Other topics are written
  * in one transaction with their progress record.
  *
+ * <p>An announced publication with sequences waits only for its leaders. {@link #storeProgress} confirms it, and stores only confirmed progress.
+ *
  * <p>After any exception it must be closed. The next writer's {@link StreamRecovery} decides what was left open.
  *
  * <p>Thread ownership: {@link #storeProgress} may run beside another method, and any thread may call {@link #cancelCalls}.
  * The lock of {@code data} is acquired before that of {@code transactions}. Methods block.
  */
 public final class StreamProducer implements AutoCloseable {
+    /** Above this size of unconfirmed records, as on a backlog, a publication waits for its replication. */
+    private static final long MAX_DEFERRED_BYTES = 8 << 20;
+
+    /** A repetition also fails if five later batches overtake it. A lookup confirms what remains, and delays publications. */
+    private static final int MAX_REPETITION_COUNT = 2;
+
     private final StreamConfig config;
     private final ProgressLog log;
 
@@ -49,11 +60,12 @@ public final class StreamProducer implements AutoCloseable {
     /** The transactional producer id to which the epochs in {@code state} belong. */
     private long stateProducerId;
 
-    /** Its lock guards {@code session} and {@code committer}. */
+    /** Its lock guards the three fields below. */
     private final LockedClient transactions;
 
     private final TransactionSession session;
     private final TransactionCommitter committer;
+    private final BatchRepeater repeater;
 
     private final TransactionSizeLimit sizeLimit;
     private final AtomicInteger announcedCount = new AtomicInteger();
@@ -72,6 +84,7 @@ public final class StreamProducer implements AutoCloseable {
         transactions = new LockedClient(config.clients().openClient(), failure);
         session = new TransactionSession(transactions.client, config.transactionalId(), config.settings());
         committer = new TransactionCommitter(transactions.client, session, log, config);
+        repeater = new BatchRepeater(transactions.client, config.settings());
         sizeLimit = new TransactionSizeLimit(config.settings().transactionTimeoutMillis());
         data.client.watchTopic(config.progressTopic());
     }
@@ -110,6 +123,7 @@ public final class StreamProducer implements AutoCloseable {
     public void startAttempt(byte[] progress) {
         data.runLocked(() -> {
             recoverState();
+            confirmAllRecords();
             replaceProducer(progress, config.readCheckedSettings(data.client));
         });
     }
@@ -118,6 +132,7 @@ public final class StreamProducer implements AutoCloseable {
     public void finishStream() {
         data.runLocked(() -> {
             recoverState();
+            confirmAllRecords();
             byte[] progress = getState().getProgress();
             if (progress.length > 0) {
                 replaceProducer(progress, List.of());
@@ -140,9 +155,9 @@ public final class StreamProducer implements AutoCloseable {
         return pendingPublicationCount;
     }
 
-    /** Returns once the records that {@code records} appends are visible or, without a transaction, once more are announced. */
+    /** See {@link io.keylane.api.connector.StreamWriter#publishRecords}. {@code records} appends the records. */
     public void publishRecords(Consumer<RecordTarget> records, byte[] progress) {
-        announcedCount.updateAndGet(count -> Math.max(0, count - 1));
+        boolean isAnnounced = announcedCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
         data.runLocked(() -> {
             recoverState();
             followTopicSettings();
@@ -153,7 +168,7 @@ public final class StreamProducer implements AutoCloseable {
             var outputsByMode = outputs.stream().collect(Collectors.partitioningBy(PartitionOutput::usesSequences));
             List<PartitionOutput> sequenced = outputsByMode.getOrDefault(true, List.of());
             List<PartitionOutput> transactional = outputsByMode.getOrDefault(false, List.of());
-            publishWithSequences(sequenced, transactional.isEmpty());
+            publishWithSequences(sequenced, transactional.isEmpty(), isAnnounced);
             if (sequenced.isEmpty() || !transactional.isEmpty()) {
                 long startMillis = BrokerClient.getMonotonicMillis();
                 publishInTransaction(transactional, progress);
@@ -166,8 +181,9 @@ public final class StreamProducer implements AutoCloseable {
         });
     }
 
-    /** Stores the progress of the visible publications. If {@code sealsStream}, the next publication first stores another record. */
+    /** Confirms the publications that are not pending, and stores their progress. If {@code sealsStream}, the next publication first stores another record. */
     public void storeProgress(boolean sealsStream) {
+        confirmAcknowledgedPublications();
         List<PartitionOutput> outputs =
                 data.callLocked(() -> getState().selectOutputs(output -> isOwner && output.usesSequences()));
         transactions.runLocked(committer::renewExhaustedProducer);
@@ -253,17 +269,63 @@ public final class StreamProducer implements AutoCloseable {
                 && topics.stream()
                         .anyMatch(topic ->
                                 topic.sequenceProblem().isEmpty() != getState().usesSequences(topic.name()))) {
-            sequenceSender.sendRecords(getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords));
-            getState().completePublications();
+            confirmAllRecords();
             replaceProducer(getState().getProgress(), topics);
         }
     }
 
-    private void publishWithSequences(List<PartitionOutput> outputs, boolean mayReturnEarly) {
+    private void confirmAllRecords() {
+        sequenceSender.sendRecords(getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords));
+        getState().completePublications();
+    }
+
+    private void confirmAcknowledgedPublications() {
+        BooleanSupplier isConfirmed = data.callLocked(() -> getState().watchAcknowledgedPublications());
+        for (int count = 0; count < MAX_REPETITION_COUNT; count++) {
+            List<SentBatch> batches =
+                    data.callLocked(() -> isConfirmed.getAsBoolean() ? List.of() : listRepeatableBatches());
+            if (batches.isEmpty()) {
+                break;
+            }
+            var confirmations = transactions.callLocked(() -> repeater.repeatBatches(batches));
+            data.runLocked(() -> confirmations.forEach(
+                    result -> result.sent().output().confirmBatch(result.sent(), result.baseOffset())));
+        }
+        data.runLocked(() -> {
+            sequenceSender.sendRecords(getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords), isConfirmed);
+            getState().completePublications();
+        });
+    }
+
+    private List<SentBatch> listRepeatableBatches() {
+        ClusterView view = data.client.getView();
+        long epochMillis = System.currentTimeMillis();
+        List<PartitionOutput> outputs = getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords);
+        outputs.forEach(output -> output.observeLeader(view));
+        return outputs.stream()
+                .flatMap(output -> Stream.ofNullable(output.findRepeatableBatch(epochMillis)))
+                .toList();
+    }
+
+    private void publishWithSequences(List<PartitionOutput> outputs, boolean mayReturnEarly, boolean isAnnounced) {
         if (outputs.stream().anyMatch(output -> getState().isSealed() || !output.hasSearchOffset())) {
             transactions.runLocked(this::unsealStream);
         }
-        sequenceSender.sendRecords(outputs, () -> mayReturnEarly && announcedCount.get() > 0);
+        BooleanSupplier hasNextCall = () -> mayReturnEarly && announcedCount.get() > 0;
+        if (mayReturnEarly && isAnnounced) {
+            // A takeover ends with a confirmation, and a transaction begins with one. Both would need a lookup.
+            boolean defersConfirmation = isOwner
+                    && getState()
+                            .selectOutputs(output -> !output.usesSequences())
+                            .isEmpty()
+                    && outputs.stream()
+                                    .mapToLong(PartitionOutput::getUnconfirmedBytes)
+                                    .sum()
+                            <= MAX_DEFERRED_BYTES;
+            sequenceSender.sendToLeaders(outputs, defersConfirmation, hasNextCall);
+        } else {
+            sequenceSender.sendRecords(outputs, hasNextCall);
+        }
     }
 
     private void publishInTransaction(List<PartitionOutput> outputs, byte[] progress) {

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -22,15 +24,24 @@ final class StreamState {
     private record TopicOutput(
             String name, Uuid id, boolean usesSequences, int partitionCount, List<@Nullable PartitionOutput> outputs) {}
 
-    /** A publication that is not yet visible, with the record counts after it. */
-    private record Publication(byte[] progress, Map<PartitionOutput, Long> recordCounts) {}
+    /** A publication that is not yet confirmed, with the record counts after it. */
+    private record Publication(byte[] progress, Map<PartitionOutput, Long> recordCounts) {
+        boolean isCoveredBy(ToLongFunction<PartitionOutput> getCount) {
+            return recordCounts.entrySet().stream()
+                    .allMatch(entry -> getCount.applyAsLong(entry.getKey()) >= entry.getValue());
+        }
+    }
 
     private final ProducerSettings settings;
     private final long producerId;
     private final Map<String, TopicOutput> topics = new LinkedHashMap<>();
     private final Set<String> formerTopics = new HashSet<>();
     private final List<PartitionOutput> outputs = new ArrayList<>();
-    private final ArrayDeque<Publication> publications = new ArrayDeque<>();
+
+    /** Their leaders have acknowledged all their records at some time. They precede {@code pendingPublications}. */
+    private final ArrayDeque<Publication> acknowledgedPublications = new ArrayDeque<>();
+
+    private final ArrayDeque<Publication> pendingPublications = new ArrayDeque<>();
     private byte[] progress;
     private boolean isSealed;
 
@@ -153,19 +164,29 @@ final class StreamState {
         Map<PartitionOutput, Long> recordCounts = new HashMap<>();
         selectOutputs(PartitionOutput::isInPublication)
                 .forEach(output -> recordCounts.put(output, output.getRecordCount()));
-        publications.addLast(new Publication(newProgress, recordCounts));
+        pendingPublications.addLast(new Publication(newProgress, recordCounts));
     }
 
-    /** Advances the progress over the publications whose records are all confirmed, and returns the number of the others. */
+    /** Advances the progress over the publications whose records are all confirmed. Returns the number of unacknowledged ones. */
     int completePublications() {
-        while (!publications.isEmpty()
-                && publications.getFirst().recordCounts.entrySet().stream()
-                        .allMatch(entry -> entry.getKey().getConfirmedCount() >= entry.getValue())) {
-            Publication publication = publications.removeFirst();
+        while (!pendingPublications.isEmpty()
+                && pendingPublications.getFirst().isCoveredBy(PartitionOutput::getAcknowledgedCount)) {
+            acknowledgedPublications.addLast(pendingPublications.removeFirst());
+        }
+        while (!acknowledgedPublications.isEmpty()
+                && acknowledgedPublications.getFirst().isCoveredBy(PartitionOutput::getConfirmedCount)) {
+            Publication publication = acknowledgedPublications.removeFirst();
             progress = publication.progress;
             publication.recordCounts.forEach(PartitionOutput::endPublication);
         }
-        return publications.size();
+        return pendingPublications.size();
+    }
+
+    /** Returns a condition that holds once the publications that are acknowledged now are confirmed. */
+    BooleanSupplier watchAcknowledgedPublications() {
+        // Its counts include those of all earlier unconfirmed publications.
+        Publication last = acknowledgedPublications.peekLast();
+        return () -> last == null || last.isCoveredBy(PartitionOutput::getConfirmedCount);
     }
 
     private PartitionOutput addOutput(TopicOutput topic, ProgressRecord.Position position) {

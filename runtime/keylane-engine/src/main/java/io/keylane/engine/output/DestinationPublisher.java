@@ -18,7 +18,8 @@ final class DestinationPublisher implements StreamReopening.Listener {
     /** A publication, and the epoch of its first record. */
     private record Publication(long byteCount, long firstEpoch) {}
 
-    private static final int MAX_OVERLAPPING_PUBLICATIONS = 16;
+    /** A slow partition delays the others only after this many epochs, or after {@code maxTransactionBytes}. */
+    private static final int MAX_OVERLAPPING_PUBLICATIONS = 256;
 
     private final EventLoop mainLoop;
     private final StreamProgress startMarker;
