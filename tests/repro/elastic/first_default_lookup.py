@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Starts default lookups of an elastic job with local recovery just after a worker is paused or killed. Each result must equal the input before
+"""Starts lookups that need all input of an elastic job with local recovery just after a worker is paused or killed. Each result must equal the input before
 the offsets of its checkpoint, lookups must succeed after the fault, and the output must be complete. --control injects no fault."""
 
 import json
@@ -20,7 +20,8 @@ KEYS = ["key-hot", *(f"key-{index}" for index in range(8))]
 def look_up_key(cluster, key, **fields):
     """Returns None after a 503."""
     token = (cluster.cluster_directory / "security/reader.token").read_text().strip()
-    body = json.dumps({"operator": "account", "keys": [key], "states": ["sequence"], **fields}).encode()
+    body = json.dumps({"operator": "account", "keys": [key], "states": ["sequence"],
+                       "accepts_applied_offsets": False, **fields}).encode()
     request = urllib.request.Request(f"http://127.0.0.1:{GATEWAY_PORT}/v1/lookup", body, {"Authorization": f"Bearer {token}"})
     try:
         return json.load(urllib.request.urlopen(request, timeout=20))["results"][0]

@@ -22,9 +22,10 @@ public final class CheckpointOffsets {
             return ORDER.compare(this, other) > 0;
         }
 
-        /** A partial checkpoint has an identifier such as 1-57.3. */
+        /** A partial checkpoint has an identifier such as 1-57.3, and a lane's part of it 1-57.3@2. */
         static Position parseIdentifier(String identifier) {
-            String[] parts = identifier.replace('.', '-').split("-", -1);
+            String[] parts =
+                    identifier.replaceFirst("@\\d+$", "").replace('.', '-').split("-", -1);
             return new Position(
                     Integer.parseInt(parts[0]),
                     Long.parseLong(parts[1]),

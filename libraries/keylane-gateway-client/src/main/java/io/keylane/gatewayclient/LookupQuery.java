@@ -53,10 +53,12 @@ public final class LookupQuery {
                 .withField("job_instance_id", instanceIds.get(0));
     }
 
-    /**
-     * Accepts results that lack the records which an elastic checkpoint has only logged; see {@link KeyValues#appliedOffsets}. Without it, an
-     * elastic job aligns its checkpoints for the lookup.
-     */
+    /** Makes an elastic job align its checkpoints, so that each result names a listed one and has no {@link KeyValues#appliedOffsets}. */
+    public LookupQuery withAllInput() {
+        return withField("accepts_applied_offsets", false);
+    }
+
+    /** Makes each result name a listed checkpoint, and a minimum bound only that. Results may have {@link KeyValues#appliedOffsets}. */
     public LookupQuery withAppliedOffsets() {
         return withField("accepts_applied_offsets", true);
     }

@@ -8,6 +8,12 @@ package io.keylane.protocol;
  * @param epochLimit the last epoch that a lane may close
  * @param cutEpoch the next {@link EpochKind#CUT}, or 0
  * @param cutTimeoutNanos how long that epoch may wait for other lanes
+ * @param lookupIntervalNanos 0 unless the job has lookups. A lane then reports at this interval, and its replicas apply only recorded epochs
  */
 public record LaneSchedule(
-        long intervalNanos, int maxOpenEpochCount, long epochLimit, long cutEpoch, long cutTimeoutNanos) {}
+        long intervalNanos,
+        int maxOpenEpochCount,
+        long epochLimit,
+        long cutEpoch,
+        long cutTimeoutNanos,
+        long lookupIntervalNanos) {}

@@ -101,7 +101,7 @@ final class StorageService {
         } else if (request instanceof SectionRequest sections) {
             job.sections.handleRequest(senderName, sections);
         } else if (request instanceof CommitNotice notice) {
-            job.replica.learnShardCommit(notice.shard(), notice.commit());
+            job.replica.learnLaneCommit(notice.shard(), notice.commit());
         }
         return true;
     }

@@ -26,6 +26,21 @@ final class LaneCommitTest {
     }
 
     @Test
+    void appliesOnlyRecordedEpochsWhileWriterAwaitsRecords() {
+        lanes.probe.awaitsRecords = true;
+        lanes.stageLaneEpochs(REPLICAS, 0, 2, 6);
+        assertThat(lanes.readValue("a", 0)).isEqualTo("1-1");
+
+        lanes.job.shardLeads = new int[] {2, 0};
+        lanes.recordEpoch(1);
+        assertThat(lanes.readValue("a", 0)).isEqualTo("1-3");
+
+        lanes.probe.awaitsRecords = false;
+        lanes.stageEpoch(REPLICAS, 0, 7, EpochKind.LANE, 5);
+        assertThat(lanes.readValue("a", 0)).isEqualTo("1-5");
+    }
+
+    @Test
     void waitsForDirectiveBehindJobWideEpoch() {
         lanes.stageEpoch(REPLICAS, 0, 2, EpochKind.JOB_WIDE, 1);
         lanes.stageEpoch(REPLICAS, 1, 2, EpochKind.JOB_WIDE, 1);

@@ -55,6 +55,7 @@ final class StorageProbe {
     /** By node, the last one that it has sent. */
     final Map<String, Long> verificationTokens = new HashMap<>();
 
+    boolean awaitsRecords;
     int attempt = 1;
     int readResponseCount;
 
@@ -143,7 +144,8 @@ final class StorageProbe {
         process.getTransport()
                 .sendMessage(
                         nodeName,
-                        request.withLaneState(kind, laneCommit, verificationTokens.getOrDefault(nodeName, 0L)));
+                        request.withLaneState(
+                                kind, laneCommit, verificationTokens.getOrDefault(nodeName, 0L), awaitsRecords));
     }
 
     /** Sends one part of a segment of shard 0, which sets the key {@code "key-" + partIndex}. */

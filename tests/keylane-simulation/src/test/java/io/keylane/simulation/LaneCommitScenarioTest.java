@@ -353,7 +353,8 @@ class LaneCommitScenarioTest extends Scenario {
                         request.parent(),
                         request.watermark(),
                         List.of(block))
-                .withLaneState(request.kind(), request.laneCommit(), request.verificationToken());
+                .withLaneState(
+                        request.kind(), request.laneCommit(), request.verificationToken(), request.awaitsRecords());
     }
 
     private void recoverJob() {

@@ -35,6 +35,7 @@ import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.lookup.KeyState;
+import io.keylane.stateclient.lookup.LaneCheckpoint;
 import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.storage.runtime.StorageSettings;
@@ -564,8 +565,8 @@ class LoggedRecordScenarioTest {
                 client.getLatestView(),
                 List.of(Serializers.STRING.toBytes(lookupKey)),
                 new StateSelection(new int[] {stateId}, new int[0], 1, new byte[0]),
-                List.of(client.getLatestView().getPosition()),
-                acceptsAppliedOffsets));
+                List.of(new LaneCheckpoint(client.getLatestView().getPosition())),
+                acceptsAppliedOffsets ? Lookup.InputRule.APPLIED_OFFSETS : Lookup.InputRule.ALL_INPUT));
         cluster.runUntil(states::isDone);
         node.crash();
         return states.thenApply(results -> results.get(0));

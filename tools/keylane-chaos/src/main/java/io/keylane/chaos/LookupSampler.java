@@ -82,7 +82,7 @@ final class LookupSampler {
                         random.longs(CARDS_PER_LOOKUP - 1, 0, workload.getPreloadEventCount() + workload.eventCount())
                                 .mapToObj(generator::getCardId))
                 .toList();
-        // Default lookups would align all epochs of an elastic job, so that no fault would meet an exchange log.
+        // The checker needs the identifier of a listed checkpoint.
         LookupQuery query =
                 LookupQuery.forKeys("card", cardIds).withStates("profile").withAppliedOffsets();
         KeyValues minimum = random.nextBoolean() ? previousResult : null;

@@ -9,7 +9,8 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.gateway.RequestException.Code;
-import io.keylane.protocol.HistoryPosition;
+import io.keylane.stateclient.lookup.LaneCheckpoint;
+import io.keylane.stateclient.lookup.Lookup.InputRule;
 import io.keylane.stateclient.lookup.LookupClient;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -45,11 +46,11 @@ final class LookupBody {
     @Nullable
     String jobInstanceId;
 
-    boolean acceptsAppliedOffsets;
+    InputRule inputRule = InputRule.LANE_CHECKPOINT;
 
     private boolean hasKeys;
-    private HistoryPosition commonMinCheckpoint = HistoryPosition.INITIAL;
-    private @Nullable List<HistoryPosition> keyMinCheckpoints;
+    private LaneCheckpoint commonMinCheckpoint = LaneCheckpoint.INITIAL;
+    private @Nullable List<LaneCheckpoint> keyMinCheckpoints;
 
     private LookupBody() {}
 
@@ -83,7 +84,7 @@ final class LookupBody {
         return body;
     }
 
-    List<HistoryPosition> getMinCheckpoints() {
+    List<LaneCheckpoint> getMinCheckpoints() {
         return keyMinCheckpoints != null ? keyMinCheckpoints : Collections.nCopies(keys.size(), commonMinCheckpoint);
     }
 
@@ -97,7 +98,7 @@ final class LookupBody {
                 "cursor requires exactly one key and one state");
         requireCondition(
                 jobInstanceId != null
-                        || (commonMinCheckpoint.equals(HistoryPosition.INITIAL) && keyMinCheckpoints == null),
+                        || (commonMinCheckpoint.equals(LaneCheckpoint.INITIAL) && keyMinCheckpoints == null),
                 "min_checkpoint requires the job_instance_id of the same response, because a restored job has other checkpoints");
     }
 
@@ -113,7 +114,7 @@ final class LookupBody {
                         convertString(name, parser, Base64.getUrlDecoder()::decode, "the next_cursor of a response");
             case "accepts_applied_offsets" -> {
                 requireCondition(parser.currentToken().isBoolean(), "accepts_applied_offsets must be true or false");
-                acceptsAppliedOffsets = parser.getBooleanValue();
+                inputRule = parser.getBooleanValue() ? InputRule.APPLIED_OFFSETS : InputRule.ALL_INPUT;
             }
             case "limit" -> {
                 boolean isInt = parser.hasToken(JsonToken.VALUE_NUMBER_INT)
@@ -158,8 +159,8 @@ final class LookupBody {
         }
     }
 
-    private static HistoryPosition parseCheckpoint(JsonParser parser) throws IOException {
-        return convertString("min_checkpoint", parser, HistoryPosition::parseIdentifier, "a checkpoint such as 1-57");
+    private static LaneCheckpoint parseCheckpoint(JsonParser parser) throws IOException {
+        return convertString("min_checkpoint", parser, LaneCheckpoint::parseIdentifier, "a checkpoint such as 1-57");
     }
 
     private static Set<String> parseStates(JsonParser parser) throws IOException {

@@ -63,7 +63,7 @@ final class LookupPlanner {
                         body.keys, formats.getFormat(view, stateIds.get(0)).key()),
                 selection,
                 body.getMinCheckpoints(),
-                body.acceptsAppliedOffsets);
+                body.inputRule);
     }
 
     /** A limited reader learns nothing about the states that it may not read, not even whether they exist. */

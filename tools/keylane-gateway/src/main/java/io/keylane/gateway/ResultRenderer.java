@@ -11,6 +11,7 @@ import io.keylane.protocol.LoggedInput.AppliedOffset;
 import io.keylane.protocol.StateSchema;
 import io.keylane.stateclient.lookup.KeyState;
 import io.keylane.stateclient.lookup.Lookup;
+import io.keylane.stateclient.lookup.Lookup.InputRule;
 import io.keylane.transfer.state.StateFormat;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -46,7 +47,7 @@ final class ResultRenderer {
             generator.writeArrayFieldStart("results");
             Map<List<AppliedOffset>, Integer> offsetIndexes = new LinkedHashMap<>();
             for (int index = 0; index < states.size(); index++) {
-                writeResult(generator, lookup.keys().get(index), states.get(index), offsetIndexes);
+                writeResult(generator, lookup.inputRule(), lookup.keys().get(index), states.get(index), offsetIndexes);
             }
             generator.writeEndArray();
             if (!offsetIndexes.isEmpty()) {
@@ -95,6 +96,7 @@ final class ResultRenderer {
 
     private void writeResult(
             JsonGenerator generator,
+            InputRule inputRule,
             byte[] key,
             RollingLookups.KeyResult result,
             Map<List<AppliedOffset>, Integer> offsetIndexes)
@@ -106,7 +108,11 @@ final class ResultRenderer {
         formats.getFormat(state.view(), valueIds.length > 0 ? valueIds[0] : collectionIds[0])
                 .key()
                 .writeField(generator, "key", key);
-        generator.writeStringField("checkpoint", state.getPosition().toString());
+        generator.writeStringField(
+                "checkpoint",
+                inputRule == InputRule.APPLIED_OFFSETS
+                        ? state.getPosition().toString()
+                        : state.getLaneCheckpoint().toString());
         if (!state.appliedOffsets().isEmpty()) {
             generator.writeNumberField(
                     "applied_offsets_index",

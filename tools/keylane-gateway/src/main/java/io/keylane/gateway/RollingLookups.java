@@ -82,8 +82,8 @@ record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Re
                 state.view(),
                 List.of(key),
                 state.selection().addPages(missingPages),
-                List.of(state.getPosition()),
-                request.acceptsAppliedOffsets());
+                List.of(state.getLaneCheckpoint()),
+                request.inputRule());
         return readStates(lookup, state.result().countBytes())
                 .thenComposeAsync(
                         states -> {

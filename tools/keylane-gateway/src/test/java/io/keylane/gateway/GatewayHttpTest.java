@@ -170,15 +170,37 @@ class GatewayHttpTest {
     }
 
     @Test
-    void listsAppliedOffsetsOfElasticCheckpointOnceAndOnlyOnRequest() {
+    void namesLaneCheckpointOfStateThatLacksLoggedInput() {
+        announceLoggedInput();
+
+        assertThat(postBody(VALID_BODY)).contains("'checkpoint':'1-57@0','applied_offsets_index':0,");
+        assertThat(postBodyWithMinimum("1-57@0")).contains("'checkpoint':'1-57@0'");
+        assertThat(postBodyWithMinimum("1-57@1")).contains("'code':'unavailable'");
+        assertThat(postBodyWithMinimum("1-57")).contains("'code':'unavailable'");
+        assertThat(postBodyWithMinimum("1-57@")).contains("min_checkpoint must be a checkpoint");
+    }
+
+    private String postBodyWithMinimum(String minimum) {
+        return postBody(
+                "{'operator':'card','keys':['a'],'states':['profile'],'job_instance_id':'first','min_checkpoint':'%s'}"
+                        .formatted(minimum));
+    }
+
+    private void announceLoggedInput() {
         var workers = List.of(new WorkerEpoch(57, new int[] {0, 2}), new WorkerEpoch(57, new int[] {1, 0}));
         loggedInput = new LoggedInput(
                 LogReplay.createInitial(1, new EpochVector(workers, new int[1], List.of(), "", List.of())),
                 false,
                 List.of(new CursorOffsets(1, 55, List.of(new AppliedOffset("input", 3, 17)))));
         announceCatalog(2, new StateCatalog(StateSchema.describeGraph(createGraph(Profile.class))));
+    }
 
-        assertThat(postBody("{'operator':'card','keys':['a','b'],'states':['profile']}"))
+    @Test
+    void listsAppliedOffsetsOfElasticCheckpointOnceUnlessRejected() {
+        announceLoggedInput();
+
+        assertThat(postBody(
+                        "{'operator':'card','keys':['a','b'],'states':['profile'],'accepts_applied_offsets':false}"))
                 .contains("'code':'unavailable'", "may have only logged records of the key");
         assertThat(postBody("{'operator':'card','keys':['a'],'accepts_applied_offsets':'yes'}"))
                 .contains("accepts_applied_offsets must be true or false");
@@ -463,7 +485,9 @@ class GatewayHttpTest {
                         0,
                         0,
                         false,
-                        null));
+                        null,
+                        0,
+                        0));
         announceCatalog(2, catalog);
 
         assertThat(postBody(VALID_BODY)).contains("503", "has no job 'fraud'");
@@ -630,7 +654,9 @@ class GatewayHttpTest {
                         0,
                         0,
                         false,
-                        loggedInput));
+                        loggedInput,
+                        1,
+                        0));
     }
 
     private KeyResult answerQuery(KeyQuery query) {

@@ -14,7 +14,6 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.StateCatalog;
@@ -34,6 +33,7 @@ import io.keylane.protocol.message.LookupMessage.PageRange;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.stateclient.lookup.LaneCheckpoint;
 import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.stateclient.lookup.LookupClient;
 import java.lang.reflect.Proxy;
@@ -129,7 +129,8 @@ class RollingLookupsTest {
                 client.getLatestView(),
                 List.of(new byte[] {1}),
                 new StateSelection(new int[] {HEAD_STATE_ID}, new int[0], 1, new byte[0]),
-                List.of(HistoryPosition.INITIAL));
+                List.of(LaneCheckpoint.INITIAL),
+                Lookup.InputRule.LANE_CHECKPOINT);
         var results = new RollingLookups(
                         client,
                         new StateFormats(createGraph(gatewayState)),
@@ -160,7 +161,9 @@ class RollingLookupsTest {
                         0,
                         0,
                         false,
-                        null));
+                        null,
+                        1,
+                        0));
         return checkpoint;
     }
 

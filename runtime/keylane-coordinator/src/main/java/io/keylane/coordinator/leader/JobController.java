@@ -104,8 +104,8 @@ final class JobController {
     /** Until this time of the main loop, lookups need aligned checkpoints. */
     private long alignmentDeadlineNanos;
 
-    /** Until this time of the main loop, lookups need a notice of each commit. */
-    private long recordingDeadlineNanos;
+    /** Until this time of the main loop, a gateway subscribes to the job. */
+    private long lookupDeadlineNanos;
 
     /** When the attempt last had all its workers. */
     private long intactNanos;
@@ -115,7 +115,7 @@ final class JobController {
         this.isImportRequested = isImportRequested;
         this.context = context;
         this.alignmentDeadlineNanos = context.environment.getMainLoop().getNanos();
-        this.recordingDeadlineNanos = alignmentDeadlineNanos;
+        this.lookupDeadlineNanos = alignmentDeadlineNanos;
         this.storage = storage;
         this.jobName = jobName;
         this.workers = new WorkerRegistry(context);
@@ -243,7 +243,7 @@ final class JobController {
                 messenger.repeatAssignment(session, job);
             } else {
                 needsUpdate = getTracker(job).handleReport(workerIndex, report, job) || !session.isAdmitted;
-                needsUpdate |= recorder.collectAnswers(getTracker(job));
+                needsUpdate |= recorder.collectAnswers(getTracker(job)) || recorder.isLookupRecordDue();
                 schedulePartialCommit(job);
                 if (report.placementVersion() < job.placement().version()) {
                     messenger.sendPlacement(workerName, job);
@@ -375,12 +375,16 @@ final class JobController {
 
     /** Returns whether the lanes have just got a schedule. */
     private boolean updateSchedule(JobRecord job) {
-        if (!permitsLaneCommits(job) || needsAlignedCheckpoint(job)) {
+        if (!job.permitsLaneCommits() || needsAlignedCheckpoint(job)) {
             recorder.withdrawSchedule();
             return false;
         }
         boolean isNew = recorder.findSchedule() == null;
-        recorder.updateSchedule(job, getTracker(job), interval.getNanos());
+        recorder.updateSchedule(
+                job,
+                getTracker(job),
+                interval.getNanos(),
+                lookupDeadlineNanos - context.environment.getMainLoop().getNanos() > 0);
         return isNew;
     }
 
@@ -599,10 +603,7 @@ final class JobController {
         // decline.
         boolean hasTimeout = !checkpoints.declineTimedOut(job).isEmpty();
         CompleteCheckpoint completion = hasTimeout || recorder.isRecordDue(job, checkpoints)
-                ? checkpoints.findCompletion(
-                        job,
-                        pins.hasRequest(),
-                        !hasTimeout && (permitsLaneCommits(job) || partialCommits.isDue() || recorder.hasRequest()))
+                ? checkpoints.findCompletion(job, pins.hasRequest(), !hasTimeout)
                 : null;
         if (completion != null) {
             recorder.handleRecordProposal(job, checkpoints);
@@ -670,14 +671,9 @@ final class JobController {
         }
     }
 
-    /** Lets only Raft commit the epochs that are staged within {@code duration}. */
-    void recordEpochsFor(Duration duration) {
-        recordingDeadlineNanos = context.environment.getMainLoop().getNanos() + duration.toNanos();
-    }
-
-    private boolean permitsLaneCommits(JobRecord job) {
-        return job.permitsLaneCommits()
-                && recordingDeadlineNanos - context.environment.getMainLoop().getNanos() <= 0;
+    /** Makes the replicas apply only recorded epochs for {@code duration}. */
+    void expectLookupsFor(Duration duration) {
+        lookupDeadlineNanos = context.environment.getMainLoop().getNanos() + duration.toNanos();
     }
 
     /** Aligns the epochs that are triggered within {@code duration}. */
@@ -699,7 +695,7 @@ final class JobController {
     }
 
     private void schedulePartialCommit(JobRecord job) {
-        if (!permitsLaneCommits(job) && getTracker(job).hasWorkerAhead(job)) {
+        if (!job.permitsLaneCommits() && getTracker(job).hasWorkerAhead(job)) {
             partialCommits.startUnlessRunning();
         }
     }
@@ -735,7 +731,6 @@ final class JobController {
                 session -> findTriggeredEpoch(job, session),
                 getTracker(job).getAlignedEpoch(),
                 isEnding(job) || !job.permitsCheckpoints() || isPinAwaitingRecovery(job),
-                permitsLaneCommits(job),
                 recorder.findSchedule(),
                 recorder.getReportNumber());
     }

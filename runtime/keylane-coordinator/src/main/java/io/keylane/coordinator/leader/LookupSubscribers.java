@@ -2,12 +2,14 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.leader.backup.BackupHolders;
+import io.keylane.coordinator.leader.checkpoint.CommittedOffsets;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.LookupMessage.JobLayout;
@@ -48,7 +50,7 @@ final class LookupSubscribers {
         }
         if (job != null) {
             subscribedJobNames.add(job.name());
-            controllers.getController(job.name()).recordEpochsFor(SUBSCRIPTION_TIMEOUT);
+            controllers.getController(job.name()).expectLookupsFor(SUBSCRIPTION_TIMEOUT);
             if (subscription.needsAlignedEpochs()) {
                 controllers.getController(job.name()).alignEpochsFor(SUBSCRIPTION_TIMEOUT);
             }
@@ -67,7 +69,9 @@ final class LookupSubscribers {
                             subscription.sentNanos(),
                             0,
                             false,
-                            null));
+                            null,
+                            0,
+                            0));
         }
     }
 
@@ -112,6 +116,7 @@ final class LookupSubscribers {
                 : new JobLayout(job.instanceId(), job.resolveStoredCatalog(), job.placement());
         ShardCommits commits =
                 new ShardCommits(job.getCompleted(), job.recoveryPoint().computeShardLeads());
+        HistoryPosition position = context.state.getHistory(job.name()).findPosition(job.getCompleted());
         context.sendJobMessage(
                 job,
                 nodeName,
@@ -123,12 +128,11 @@ final class LookupSubscribers {
                         commits,
                         watermarks,
                         subscription.sentNanos(),
-                        context.state.getHistory(job.name()).findPartialNumber(job.getCompleted()),
+                        position.partialNumber(),
                         job.attempt().isElastic(),
-                        controllers
-                                .getController(job.name())
-                                .committedOffsets
-                                .describeLoggedInput(job.recoveryPoint())));
+                        controllers.getController(job.name()).committedOffsets.describeLoggedInput(job.recoveryPoint()),
+                        CommittedOffsets.getFirstAttempt(job.recoveryPoint()),
+                        position.checkpoint().epoch()));
     }
 
     private static Map<String, byte[]> encodeExpiryWatermarks(JobRecord job) {

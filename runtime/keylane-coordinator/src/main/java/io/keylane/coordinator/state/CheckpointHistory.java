@@ -36,12 +36,14 @@ public final class CheckpointHistory {
                 .toList();
     }
 
-    /** Returns the number of the last partial checkpoint whose lowest epoch is {@code completed}, or 0. */
-    public long findPartialNumber(CheckpointId completed) {
+    /** Returns the identifier of the last commit, whose lowest epoch is {@code completed}. That of a partial one follows all declined epochs. */
+    public HistoryPosition findPosition(CheckpointId completed) {
         StoredCheckpoint last = findLastCompleted();
-        return last != null && last.getPosition().checkpoint().equals(completed)
-                ? last.getPosition().partialNumber()
-                : 0;
+        return last != null
+                        && last.isPartial()
+                        && last.getPosition().checkpoint().coversCheckpoint(completed)
+                ? last.getPosition()
+                : new HistoryPosition(completed, 0);
     }
 
     public @Nullable StoredCheckpoint findLastCompleted() {

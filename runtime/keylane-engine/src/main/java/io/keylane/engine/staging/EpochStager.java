@@ -63,6 +63,7 @@ public final class EpochStager {
     private CheckpointId lastCheckpoint;
     private CheckpointId commonCommit = CheckpointId.INITIAL;
     private @Nullable CheckpointId laneCommit;
+    private boolean awaitsRecords;
     private Placement currentPlacement;
 
     private boolean isCheckScheduled;
@@ -107,6 +108,7 @@ public final class EpochStager {
                 commonCommit,
                 kind,
                 laneCommit,
+                awaitsRecords,
                 watermark,
                 encodeBlocks(chunksByShard),
                 chunksByShard.values().stream()
@@ -144,6 +146,11 @@ public final class EpochStager {
     /** Makes later requests announce that these shards have committed {@code epoch} of the current attempt. */
     public void announceLaneCommit(long epoch) {
         laneCommit = new CheckpointId(context.client().attempt(), epoch);
+    }
+
+    /** Sets {@link StorageMessage.StageRequest#awaitsRecords} for later epochs. */
+    public void setAwaitsRecords(boolean isAwaiting) {
+        awaitsRecords = isAwaiting;
     }
 
     /** Releases the segments up to the completed {@code epoch}, even those that a third replica lacks. */
@@ -195,6 +202,7 @@ public final class EpochStager {
                     commonCommit,
                     former.kind(),
                     laneCommit,
+                    awaitsRecords,
                     former.watermark(),
                     former.blocks(),
                     former.largeSegments(),

@@ -287,7 +287,11 @@ final class ReplicaWriter {
                                             epoch.watermark(),
                                             blocks)
                                     .withCommonCommit(epoch.commonCommit())
-                                    .withLaneState(epoch.kind(), epoch.laneCommit(), transfer.verificationToken));
+                                    .withLaneState(
+                                            epoch.kind(),
+                                            epoch.laneCommit(),
+                                            transfer.verificationToken,
+                                            epoch.awaitsRecords()));
             byteCounter.increment((double) byteCount);
         }
         return true;

@@ -14,6 +14,7 @@ record StagedEpoch(
         CheckpointId commonCommit,
         EpochKind kind,
         @Nullable CheckpointId laneCommit,
+        boolean awaitsRecords,
         long watermark,
         List<SegmentBlock> blocks,
         List<LargeSegment> largeSegments,

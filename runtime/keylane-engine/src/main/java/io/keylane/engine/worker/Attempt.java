@@ -49,9 +49,13 @@ final class Attempt {
     private final boolean isWarmUp;
     private final EpochClock clock;
     private final CutTrigger cuts;
+    private final ApplyLimit applyLimit;
     private long triggeredEpoch;
     private long completedEpoch;
     private long reportNumber;
+
+    /** The last epoch that the tasks know to be committed, and may use as a read floor. */
+    private long releasedEpoch;
 
     /** The epoch whose trigger memory pressure has asked for. */
     private long requestedEpoch;
@@ -99,6 +103,8 @@ final class Attempt {
         completedEpoch = assignment.parent().epoch();
         triggeredEpoch = completedEpoch;
         cuts = new CutTrigger(context.environment().getMainLoop(), getExchange(0));
+        releasedEpoch = completedEpoch;
+        applyLimit = new ApplyLimit(context.environment().getMainLoop());
         clock = new EpochClock(
                 context.environment().getMainLoop(), () -> triggeredEpoch, () -> completedEpoch, this::triggerEpochs);
     }
@@ -178,12 +184,15 @@ final class Attempt {
         isStopping = newest.isStopping();
         components.publisher.setStopping(isStopping);
         components.stager.raiseCommonCommit(directive.completed());
+        applyLimit.setSchedule(newest.schedule());
         if (clock.setSchedule(newest.schedule()) || directive.reportNumber() > reportNumber) {
             reportNumber = Math.max(reportNumber, directive.reportNumber());
             onReportChanged.run();
         }
         cuts.setSchedule(newest.schedule(), triggeredEpoch);
-        components.commits.setPermitted(directive.permitsLaneCommits() && newest.permitsLaneCommits());
+        if (directive.permitsLaneCommits()) {
+            components.commits.permitCommits();
+        }
         isReplayHeld &= directive.holdsReplay();
         if (components.replay != null && directive.permitsSecondPass()) {
             components.replay.permitSecondPass();
@@ -238,9 +247,20 @@ final class Attempt {
     /** Raft has committed {@code epoch}. A seal may have adopted epochs whose quorum the lane has not seen. */
     private void recordCommit(long epoch) {
         components.commits.recordJobWideCommit(epoch);
+        applyLimit.raiseRecordedEpoch(epoch);
         components.collector.discardAcknowledgments(epoch);
         completeEpochs(Math.min(epoch, components.collector.getNextEpoch() - 1));
         commitByQuorum();
+        releaseEpochs();
+    }
+
+    private void releaseEpochs() {
+        components.stager.setAwaitsRecords(applyLimit.isActive());
+        long epoch = applyLimit.limitEpoch(completedEpoch);
+        if (epoch > releasedEpoch) {
+            releasedEpoch = epoch;
+            components.tasks.forEach(task -> task.completeCheckpoint(epoch));
+        }
     }
 
     private void commitByQuorum() {
@@ -258,7 +278,7 @@ final class Attempt {
             components.padding.close();
             components.phases.recordStepThrough(PhaseRecorder.Step.COMPLETED, completedEpoch);
             components.collector.completeCheckpoint(completedEpoch);
-            components.tasks.forEach(task -> task.completeCheckpoint(completedEpoch));
+            releaseEpochs();
             components.publisher.completeCheckpoint(completedEpoch);
             recordVisibleEpoch();
             clock.closeDueEpochs();
@@ -348,8 +368,8 @@ final class Attempt {
                 epoch, checkpoints.stream().map(TaskCheckpoint::outbox).toList());
         updatePause();
         commitByQuorum();
-        // No one waits for the report of an epoch that the lane has closed and committed by itself.
-        if (kind != EpochKind.LANE || !clock.isRunning()) {
+        // Only lookups wait for the report of an epoch that the lane has closed and committed by itself.
+        if (kind != EpochKind.LANE || !clock.isRunning() || applyLimit.tryStartReport()) {
             onReportChanged.run();
         }
     }
@@ -374,6 +394,7 @@ final class Attempt {
     }
 
     void requestTrigger() {
+        applyLimit.suspendIfOverdue();
         if (requestedEpoch <= triggeredEpoch) {
             requestedEpoch = triggeredEpoch + 1;
             if (clock.isRunning()) {

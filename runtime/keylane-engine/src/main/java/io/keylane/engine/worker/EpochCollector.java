@@ -201,10 +201,10 @@ final class EpochCollector {
         if (checkpoints.stream().anyMatch(checkpoint -> checkpoint.outbox().length > 0)) {
             lastOutputEpoch = epoch;
         }
-        if (commits.needsCommitRecord() || !closed.sections().isEmpty()) {
+        if (commits.isPermitted() || !closed.sections().isEmpty()) {
             Segment first = segments.get(0);
             byte[] outbox = LaneSections.prependTo(first.outbox(), closed.sections());
-            if (commits.needsCommitRecord()) {
+            if (commits.isPermitted()) {
                 outbox = new CommitRecord(acknowledgment, commits.listPendingJobWideEpochs(), lastOutputEpoch)
                         .prependTo(outbox);
             }

@@ -15,20 +15,18 @@ final class LaneCommits {
     private final LongConsumer onStaged;
     private final ArrayDeque<Long> pendingJobWideEpochs = new ArrayDeque<>();
     private boolean isPermitted;
-    private boolean hasBeenPermitted;
 
     /** {@code onStaged} receives each epoch that needs no Raft entry, before its segments are sent. */
     LaneCommits(LongConsumer onStaged) {
         this.onStaged = onStaged;
     }
 
-    void setPermitted(boolean isNowPermitted) {
-        isPermitted = isNowPermitted;
-        hasBeenPermitted |= isNowPermitted;
+    void permitCommits() {
+        isPermitted = true;
     }
 
-    boolean needsCommitRecord() {
-        return hasBeenPermitted;
+    boolean isPermitted() {
+        return isPermitted;
     }
 
     /** Returns the kind of {@code epoch}, whose input would permit {@code inputKind}. */

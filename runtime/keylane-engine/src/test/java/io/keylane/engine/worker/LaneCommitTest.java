@@ -31,6 +31,8 @@ class LaneCommitTest {
     private final List<FakeStorageNode> storageNodes = FakeStorageNode.startNodes(cluster, 3);
     private final ScriptedCoordinator coordinator = new ScriptedCoordinator(cluster.startNode("coordinator"));
 
+    private long lookupIntervalNanos;
+
     @BeforeEach
     void completeFirstCheckpoint() {
         for (String name : List.of("worker-0", "worker-1")) {
@@ -149,6 +151,18 @@ class LaneCommitTest {
     }
 
     @Test
+    void publishesUnrecordedEpochsThatReplicasMustNotApplyDuringLookups() {
+        lookupIntervalNanos = 1;
+        startSchedule(1000);
+        job.appendRecords(20);
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(countPublishedRecords()).isEqualTo(20);
+        assertThat(findRequest(20).laneCommit()).isEqualTo(new CheckpointId(1, 19));
+        assertThat(findRequest(20).awaitsRecords()).isTrue();
+    }
+
+    @Test
     void appliesAllEarlierRecordsByCut() {
         scheduleCut(20, 20);
         while (getReport(0).triggeredEpoch() < 20) {
@@ -191,7 +205,8 @@ class LaneCommitTest {
                 MAX_OPEN_EPOCH_COUNT,
                 epochLimit,
                 cutEpoch,
-                Duration.ofMillis(200).toNanos());
+                Duration.ofMillis(200).toNanos(),
+                0);
     }
 
     private EpochAcknowledgment findAcknowledgment(int workerIndex, long epoch) {
@@ -202,8 +217,8 @@ class LaneCommitTest {
     }
 
     private void startSchedule(long epochLimit) {
-        coordinator.schedule =
-                new LaneSchedule(Duration.ofMillis(50).toNanos(), MAX_OPEN_EPOCH_COUNT, epochLimit, 0, 0);
+        coordinator.schedule = new LaneSchedule(
+                Duration.ofMillis(50).toNanos(), MAX_OPEN_EPOCH_COUNT, epochLimit, 0, 0, lookupIntervalNanos);
     }
 
     private WorkerReport getReport(int workerIndex) {

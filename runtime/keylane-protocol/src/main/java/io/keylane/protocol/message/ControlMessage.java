@@ -555,8 +555,8 @@ public sealed interface ControlMessage extends Message {
      * @param sourceWatermarks for each source with a boundary ahead, the highest watermark of a partition at {@code completed}
      * @param permitsSecondPass whether the first pass of the {@link LogReplay} is committed
      * @param resumedFlows those whose sources may run although {@code isReplaying}
-     * @param permitsLaneCommits whether the unaligned epochs that a lane stages commit by their storage quorum.
-     *     {@code completed} and {@code workerLeads} are from then on only the recorded part of the commits
+     * @param permitsLaneCommits once true, the unaligned epochs that a lane stages in this attempt commit by their storage quorum.
+     *     {@code completed} and {@code workerLeads} are then only the recorded part of the commits
      * @param schedule null while the leader triggers each epoch; taken from the same directive as {@code isStopping}
      * @param reportNumber a worker reports at once when this rises
      */

@@ -70,7 +70,8 @@ public sealed interface LookupMessage extends Message {
      * @param layout null if the subscriber has it, or no job has the name
      * @param expiryWatermarks for each declared operator, the watermark of each shard as a signed variable-width
      *     difference from that of the previous shard
-     * @param partialNumber with the common commit, the {@link io.keylane.protocol.HistoryPosition} of {@code commits}
+     * @param partialNumber if positive, the {@link io.keylane.protocol.HistoryPosition} of {@code commits} has it and {@code partialEpoch}
+     * @param firstAttempt the attempt of {@code commits}, or the one that it continues
      * @param isElastic whether the next checkpoints may be partial
      * @param loggedInput null if the state has all input up to the offsets of {@code commits}
      */
@@ -84,7 +85,9 @@ public sealed interface LookupMessage extends Message {
             long subscriptionNanos,
             long partialNumber,
             boolean isElastic,
-            @Nullable LoggedInput loggedInput)
+            @Nullable LoggedInput loggedInput,
+            int firstAttempt,
+            long partialEpoch)
             implements LookupMessage {
         @Override
         public TrafficClass getTrafficClass() {

@@ -83,6 +83,7 @@ public sealed interface StorageMessage extends Message {
      * @param laneCommit a checkpoint that these shards have committed; null unless the lane commits by its quorum
      * @param verificationToken the node's token that the writer had last received when it first staged this epoch, or 0. The epoch
      *     then follows all that the node had acknowledged before it chose that token
+     * @param awaitsRecords whether the shards leave {@code laneCommit} unapplied until a directive covers it, so that lookups find them at a recorded checkpoint
      */
     record StageRequest(
             Client client,
@@ -95,7 +96,8 @@ public sealed interface StorageMessage extends Message {
             @Nullable CheckpointId commonCommit,
             EpochKind kind,
             @Nullable CheckpointId laneCommit,
-            long verificationToken)
+            long verificationToken,
+            boolean awaitsRecords)
             implements StorageMessage {
         public StageRequest(
                 Client client,
@@ -115,7 +117,8 @@ public sealed interface StorageMessage extends Message {
                     null,
                     EpochKind.JOB_WIDE,
                     null,
-                    0);
+                    0,
+                    false);
         }
 
         public StageRequest withCommonCommit(CheckpointId commit) {
@@ -130,10 +133,12 @@ public sealed interface StorageMessage extends Message {
                     commit,
                     kind,
                     laneCommit,
-                    verificationToken);
+                    verificationToken,
+                    awaitsRecords);
         }
 
-        public StageRequest withLaneState(EpochKind newKind, @Nullable CheckpointId newLaneCommit, long newToken) {
+        public StageRequest withLaneState(
+                EpochKind newKind, @Nullable CheckpointId newLaneCommit, long newToken, boolean isAwaitingRecords) {
             return new StageRequest(
                     client,
                     requestId,
@@ -145,7 +150,8 @@ public sealed interface StorageMessage extends Message {
                     commonCommit,
                     newKind,
                     newLaneCommit,
-                    newToken);
+                    newToken,
+                    isAwaitingRecords);
         }
 
         public List<Segment> decodeSegments() {

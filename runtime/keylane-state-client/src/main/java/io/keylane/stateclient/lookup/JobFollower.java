@@ -48,6 +48,8 @@ final class JobFollower {
     /** Newest first. All are of the job of {@code latestView}. */
     private final ArrayDeque<SupersededView> earlierViews = new ArrayDeque<>();
 
+    private final RecentCommits recentCommits = new RecentCommits();
+
     private volatile @Nullable JobView latestView;
     private volatile @Nullable JobNotice latestNotice;
     private volatile long noticeNanos;
@@ -111,7 +113,7 @@ final class JobFollower {
                 && isLeaderSilent()
                 && previous.getVersion().equals(notice.version())
                 && notice.revision() > previous.getRevision()) {
-            latestView = new JobView(notice, previous.getLayout());
+            setLatestView(new JobView(notice, previous.getLayout()));
         }
     }
 
@@ -143,15 +145,33 @@ final class JobFollower {
         noticeNanos = loop.getNanos();
         if (previous == null || !previous.getVersion().hasSameJob(notice.version())) {
             earlierViews.clear();
+            recentCommits.clearCommits();
         } else if (previous.getRevision() != notice.revision()) {
             earlierViews.addFirst(new SupersededView(previous, confirmedNanos));
         }
         if (notice.layout() != null) {
             notice.layout().placement().nodes().forEach(transport::registerEndpoint);
         }
-        latestView = layout == null ? null : new JobView(notice, layout);
+        setLatestView(layout == null ? null : new JobView(notice, layout));
         latestNotice = notice;
         confirmLatestView();
+    }
+
+    private void setLatestView(@Nullable JobView view) {
+        latestView = view;
+        if (view != null) {
+            recentCommits.addView(view);
+        }
+    }
+
+    /** Returns whether {@code shard} has all input of {@code minimum} in {@code view}, which has logged input and does not precede that. */
+    boolean hasAppliedInput(JobView view, int shard, LaneCheckpoint minimum) {
+        int attempt = minimum.position().checkpoint().attempt();
+        // An attempt logs input only after it has applied all that earlier ones have logged. A continuation keeps the
+        // lanes.
+        return attempt < view.getFirstAttempt()
+                || minimum.lane() == view.getLane(shard)
+                || recentCommits.hasAppliedInput(view, shard, minimum.position());
     }
 
     private void confirmLatestView() {

@@ -2,9 +2,11 @@ package io.keylane.stateclient.lookup;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.LoggedInput;
 import io.keylane.protocol.LoggedInput.AppliedOffset;
+import io.keylane.protocol.WorkerEpoch;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.message.LookupMessage.JobLayout;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One committed revision of a job, as a reader sees it. Immutable. */
@@ -59,7 +62,11 @@ public final class JobView {
 
     /** Returns the identifier under which the history lists the commits of this view. */
     public HistoryPosition getPosition() {
-        return new HistoryPosition(notice.commits().common(), notice.partialNumber());
+        CheckpointId common = notice.commits().common();
+        return notice.partialNumber() == 0
+                ? new HistoryPosition(common, 0)
+                : new HistoryPosition(
+                        new CheckpointId(common.attempt(), notice.partialEpoch()), notice.partialNumber());
     }
 
     /** Returns the partitions in which the key's state ends before the commit's offset, or null if no offsets are known to describe it. */
@@ -78,9 +85,42 @@ public final class JobView {
                 .orElse(null);
     }
 
+    /** Requires a view with logged input. */
+    int getLane(int shard) {
+        return getLoggedVector().keyGroupWorkers()[shard];
+    }
+
+    /** Returns an empty array if all lanes are at the common commit. */
+    long[] listLaneEpochs() {
+        LoggedInput input = notice.loggedInput();
+        return input == null || input.isReplayStarted()
+                ? new long[0]
+                : getLoggedVector().workers().stream()
+                        .mapToLong(WorkerEpoch::epoch)
+                        .toArray();
+    }
+
+    /** Returns whether the lane of {@code shard} has applied all input of another view, of which the other arguments are. Requires logged input. */
+    boolean hasAdmittedEpochs(int shard, CheckpointId common, long[] laneEpochs) {
+        List<WorkerEpoch> lanes = getLoggedVector().workers();
+        WorkerEpoch receiver = lanes.get(getLane(shard));
+        return common.attempt() == notice.commits().common().attempt()
+                && IntStream.range(0, lanes.size())
+                        .allMatch(sender -> receiver.getCursor(sender)
+                                >= (laneEpochs.length == 0 ? common.epoch() : laneEpochs[sender]));
+    }
+
+    private EpochVector getLoggedVector() {
+        return Objects.requireNonNull(notice.loggedInput()).replay().vector();
+    }
+
     /** Returns whether a later commit of the same attempt may lack logged records. */
     boolean mayLogInput() {
         return notice.isElastic() || notice.loggedInput() != null;
+    }
+
+    int getFirstAttempt() {
+        return notice.firstAttempt();
     }
 
     boolean isMoving(int shard) {

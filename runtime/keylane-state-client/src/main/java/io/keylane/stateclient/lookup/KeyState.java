@@ -41,6 +41,13 @@ public record KeyState(
                 : new HistoryPosition(result.checkpoint(), 0);
     }
 
+    /** Returns the checkpoint whose whole input the state reflects. */
+    public LaneCheckpoint getLaneCheckpoint() {
+        return appliedOffsets.isEmpty()
+                ? new LaneCheckpoint(getPosition())
+                : new LaneCheckpoint(getPosition(), view.getLane(shard));
+    }
+
     /** Returns the value of the state at {@code index} of the selection's value states. */
     public byte @Nullable [] findValue(int index) {
         ByteReader cells = new ByteReader(result.cells());

@@ -1,6 +1,5 @@
 package io.keylane.stateclient.lookup;
 
-import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import java.util.List;
 
@@ -9,15 +8,20 @@ import java.util.List;
  *
  * @param view the view whose catalog has defined the bytes of {@code keys} and the ids of {@code selection}
  * @param minCheckpoints for each key, the earliest checkpoint at which it may be read
- * @param acceptsAppliedOffsets whether a result may lack the records that an elastic checkpoint has only logged, and state that
  */
 public record Lookup(
         JobView view,
         List<byte[]> keys,
         StateSelection selection,
-        List<HistoryPosition> minCheckpoints,
-        boolean acceptsAppliedOffsets) {
-    public Lookup(JobView view, List<byte[]> keys, StateSelection selection, List<HistoryPosition> minCheckpoints) {
-        this(view, keys, selection, minCheckpoints, false);
+        List<LaneCheckpoint> minCheckpoints,
+        InputRule inputRule) {
+    /** Whether a result may lack the records that an elastic checkpoint has only logged for its lane. It then states its applied offsets. */
+    public enum InputRule {
+        /** It may, and then names its {@link LaneCheckpoint}. It has all input of its minimum. */
+        LANE_CHECKPOINT,
+        /** It may, and names the listed checkpoint. The minimum bounds only that checkpoint. */
+        APPLIED_OFFSETS,
+        /** It may not, so the job aligns its epochs. */
+        ALL_INPUT
     }
 }

@@ -18,6 +18,7 @@ import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.HedgeBudget;
 import io.keylane.stateclient.HedgePolicy;
+import io.keylane.stateclient.lookup.Lookup.InputRule;
 import io.keylane.stateclient.lookup.LookupException.Reason;
 import io.keylane.stateclient.lookup.PendingLookup.PendingKey;
 import java.time.Duration;
@@ -181,7 +182,7 @@ public final class LookupClient implements MessageHandler {
         if (pendingKeyCount > MAX_PENDING_KEY_COUNT) {
             failLookup(pending, Reason.OVERLOADED, "More than %d keys are being read".formatted(MAX_PENDING_KEY_COUNT));
         } else if (verifyJob(pending)) {
-            if (!pending.lookup.acceptsAppliedOffsets()) {
+            if (pending.lookup.inputRule() == InputRule.ALL_INPUT) {
                 follower.requestAlignedEpochs();
             }
             if (pending.startNanos - nextSampleNanos >= 0) {
@@ -315,7 +316,7 @@ public final class LookupClient implements MessageHandler {
     private void retainResult(
             PendingLookup pending, PendingKey key, KeyResult result, @Nullable JobView view, boolean isEarly) {
         List<AppliedOffset> offsets = view == null ? null : view.findAppliedOffsets(key.shard, key.key);
-        if (offsets != null && !offsets.isEmpty() && !pending.lookup.acceptsAppliedOffsets()) {
+        if (view != null && offsets != null && !offsets.isEmpty() && !acceptsLoggedInput(pending, key, view)) {
             offsets = null;
         }
         key.hasUnknownInput = view != null && offsets == null;
@@ -332,6 +333,15 @@ public final class LookupClient implements MessageHandler {
         } else if (view != null && offsets != null) {
             finishKey(pending, key, new KeyState(view, key.shard, pending.lookup.selection(), result, offsets));
         }
+    }
+
+    private boolean acceptsLoggedInput(PendingLookup pending, PendingKey key, JobView view) {
+        return switch (pending.lookup.inputRule()) {
+            case LANE_CHECKPOINT ->
+                follower.hasAppliedInput(view, key.shard, new LaneCheckpoint(key.minimum, key.minimumLane));
+            case APPLIED_OFFSETS -> true;
+            case ALL_INPUT -> false;
+        };
     }
 
     private void finishKey(PendingLookup pending, PendingKey key, KeyState state) {

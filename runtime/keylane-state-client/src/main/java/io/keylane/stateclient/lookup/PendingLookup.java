@@ -16,6 +16,7 @@ final class PendingLookup {
         final byte[] key;
         final int shard;
         final HistoryPosition minimum;
+        final int minimumLane;
         CheckpointId floor;
         int nextReplicaIndex;
         int transmissionCount;
@@ -38,8 +39,9 @@ final class PendingLookup {
         @Nullable
         KeyState state;
 
-        PendingKey(byte[] key, int shard, HistoryPosition minimum, CheckpointId floor) {
-            this.minimum = minimum;
+        PendingKey(byte[] key, int shard, LaneCheckpoint minimum, CheckpointId floor) {
+            this.minimum = minimum.position();
+            this.minimumLane = minimum.lane();
             this.floor = floor;
             this.key = key;
             this.shard = shard;
@@ -70,12 +72,16 @@ final class PendingLookup {
         int shardCount = lookup.view().getLayout().placement().getShardCount();
         for (int index = 0; index < lookup.keys().size(); index++) {
             byte[] key = lookup.keys().get(index);
-            HistoryPosition minimum = lookup.minCheckpoints().get(index);
+            LaneCheckpoint minimum = lookup.minCheckpoints().get(index);
+            CheckpointId listed = minimum.position().checkpoint();
+            // The epoch of a partial checkpoint may be a declined one, which a stalled lane has not reached.
+            CheckpointId common =
+                    minimum.position().partialNumber() == 0 ? listed : new CheckpointId(listed.attempt(), 0);
             keys.add(new PendingKey(
                     key,
                     KeyGroups.getKeyGroup(key, shardCount),
                     minimum,
-                    minimum.checkpoint().isAfter(attemptStart) ? minimum.checkpoint() : attemptStart));
+                    common.isAfter(attemptStart) ? common : attemptStart));
         }
     }
 }

@@ -166,8 +166,9 @@ public final class JobControl {
     /** Returns whether the checkpoints of {@code shard} have stopped completing, as they do when it has no quorum. */
     public boolean isStalled(ShardReplica shard) {
         long startNanos = context.getNanos() - context.getSettings().repair().lagNanos();
-        boolean isLaneCommitting =
-                shard.laneCommit.isAfter(CheckpointId.INITIAL) && shard.laneCommitNanos - startNanos > 0;
+        boolean isLaneCommitting = !shard.awaitsRecords
+                && shard.laneCommit.isAfter(CheckpointId.INITIAL)
+                && shard.laneCommitNanos - startNanos > 0;
         return !isLaneCommitting
                 && commonCommits
                         .findCommitKnownAt(startNanos)

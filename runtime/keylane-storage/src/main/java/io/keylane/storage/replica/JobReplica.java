@@ -220,19 +220,37 @@ public final class JobReplica {
     }
 
     /** The shards of {@code segments} have committed {@code commit} by the quorum of their lane. */
-    void learnLaneCommit(List<Segment> segments, CheckpointId commit) {
+    void learnLaneCommit(List<Segment> segments, CheckpointId commit, boolean awaitsRecords) {
         long nowNanos = context.getNanos();
-        progress.raiseLaneCommit(commit);
         prefetchShards(segments.size(), index -> segments.get(index).shard());
         for (Segment segment : segments) {
             ShardReplica shard = findShard(segment.shard());
-            if (shard != null && commit.isAfter(shard.laneCommit)) {
-                shard.laneCommit = commit;
-                shard.laneCommitNanos = nowNanos;
-                addShardCommit(shard, commit);
+            if (shard != null) {
+                shard.awaitsRecords = awaitsRecords;
+                addLaneCommit(shard, commit, nowNanos);
             }
         }
         applier.applySegments();
+    }
+
+    /** Like {@link #learnShardCommit}, but the shard applies nothing while its writer makes it await records. */
+    public void learnLaneCommit(int index, CheckpointId commit) {
+        ShardReplica shard = findShard(index);
+        if (shard != null) {
+            addLaneCommit(shard, commit, context.getNanos());
+            applier.applySegments();
+        }
+    }
+
+    private void addLaneCommit(ShardReplica shard, CheckpointId commit, long nowNanos) {
+        progress.raiseLaneCommit(commit);
+        if (commit.isAfter(shard.laneCommit)) {
+            shard.laneCommit = commit;
+            shard.laneCommitNanos = nowNanos;
+        }
+        if (!shard.awaitsRecords && !progress.isCommitted(shard, commit)) {
+            addShardCommit(shard, commit);
+        }
     }
 
     void addShardCommit(ShardReplica shard, CheckpointId commit) {

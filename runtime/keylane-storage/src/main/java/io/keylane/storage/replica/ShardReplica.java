@@ -84,6 +84,9 @@ public final class ShardReplica {
 
     long laneCommitNanos;
 
+    /** Whether {@code laneCommit} commits no staged segment, because lookups read recorded checkpoints. */
+    boolean awaitsRecords;
+
     /** The highest attempt that existed when the shard last lost segments; see {@link ShardVerification}. */
     int lastLossAttempt;
 
@@ -133,6 +136,15 @@ public final class ShardReplica {
 
     public CheckpointId getCommitted() {
         return committed;
+    }
+
+    /** Returns the end of the chain's committed part, which is after {@link #getCommitted} while the shard awaits records. */
+    public CheckpointId getLaneCommitted() {
+        CheckpointId tip = getTip();
+        if (tip.attempt() != laneCommit.attempt() || !laneCommit.isAfter(committed)) {
+            return committed;
+        }
+        return tip.isAfter(laneCommit) ? laneCommit : tip;
     }
 
     /** Returns whether the store may hold a part of a segment. Any thread may call this. */

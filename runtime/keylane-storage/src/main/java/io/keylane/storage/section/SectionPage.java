@@ -42,7 +42,7 @@ final class SectionPage {
     /** Selects the committed epochs after {@code afterEpoch}. */
     SectionPage(ShardReplica shard, long afterEpoch, OutboxCache cache) {
         this.shard = shard;
-        committedEpoch = shard.getCommitted().epoch();
+        committedEpoch = shard.getLaneCommitted().epoch();
         throughEpoch = afterEpoch;
         for (OutboxLocation location : shard.getHistory().findOutboxes(afterEpoch, committedEpoch)) {
             if (logBytes >= MAX_LOG_BYTES && !partsByEpoch.containsKey(location.epoch())) {

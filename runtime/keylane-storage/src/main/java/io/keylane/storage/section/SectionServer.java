@@ -46,7 +46,7 @@ public final class SectionServer {
         lastRequestNanos = context.getNanos();
         List<SectionPage> pages = new ArrayList<>();
         for (SectionPosition position : request.positions()) {
-            job.learnShardCommit(position.shard(), position.floor());
+            job.learnLaneCommit(position.shard(), position.floor());
             ShardReplica shard = job.findShard(position.shard());
             if (shard != null && canServe(shard, position, request.client().attempt())) {
                 cache.includeShard(position.shard());
@@ -84,8 +84,8 @@ public final class SectionServer {
     /** A later attempt may have other lanes under the same indexes. */
     private boolean canServe(ShardReplica shard, SectionPosition position, int attempt) {
         return job.isServing(shard)
-                && shard.getCommitted().attempt() <= attempt
-                && !position.floor().isAfter(shard.getCommitted())
+                && shard.getLaneCommitted().attempt() <= attempt
+                && !position.floor().isAfter(shard.getLaneCommitted())
                 && position.afterEpoch() >= shard.getHistory().getOutboxFloorEpoch();
     }
 

@@ -283,18 +283,42 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
 
     /** Checks that a lookup's result reflects the offsets of its checkpoint, or the lower ones that it states. */
     public void checkAppliedInput(String key, KeyState state) {
+        Map<Integer, Long> offsets = findAppliedOffsets(state);
+        if (offsets != null) {
+            model.checkAppliedOffsets(getExpectedState(state.shard(), state.getCheckpoint()), key, offsets);
+        }
+    }
+
+    /** Checks that a lookup's result has all input of the earlier result whose checkpoint was its minimum. */
+    public void checkMinimumInput(KeyState state, KeyState minimum) {
+        Map<Integer, Long> offsets = findAppliedOffsets(state);
+        Map<Integer, Long> minOffsets = findAppliedOffsets(minimum);
+        if (offsets != null
+                && minOffsets != null
+                && minOffsets.entrySet().stream()
+                        .anyMatch(entry -> offsets.getOrDefault(entry.getKey(), 0L) < entry.getValue())) {
+            throw new PromiseViolation(
+                    P2,
+                    "A lookup with minimum=%s returned the input of offsets=%s, expected at least %s",
+                    minimum.getLaneCheckpoint(),
+                    offsets,
+                    minOffsets);
+        }
+    }
+
+    /** The model has no positions for a restore. Without its notice, a checkpoint is accepted only if the job logs no input. */
+    private @Nullable Map<Integer, Long> findAppliedOffsets(KeyState state) {
         List<SourcePosition> positions =
                 positionsByShardCommits.get(IntStream.range(0, job.placement().getShardCount())
                         .mapToObj(state.view()::getCommit)
                         .toList());
-        // The model has no positions for a restore. Without its notice, a checkpoint is accepted only if the job logs
-        // no input.
-        if (positions != null && state.getCheckpoint().equals(state.view().getCommit(state.shard()))) {
-            Map<Integer, Long> offsets = new HashMap<>();
-            positions.forEach(position -> offsets.put(position.partition(), position.offset()));
-            state.appliedOffsets().forEach(applied -> offsets.put(applied.partition(), applied.offset()));
-            model.checkAppliedOffsets(getExpectedState(state.shard(), state.getCheckpoint()), key, offsets);
+        if (positions == null || !state.getCheckpoint().equals(state.view().getCommit(state.shard()))) {
+            return null;
         }
+        Map<Integer, Long> offsets = new HashMap<>();
+        positions.forEach(position -> offsets.put(position.partition(), position.offset()));
+        state.appliedOffsets().forEach(applied -> offsets.put(applied.partition(), applied.offset()));
+        return offsets;
     }
 
     public boolean hasJobId(int jobId) {

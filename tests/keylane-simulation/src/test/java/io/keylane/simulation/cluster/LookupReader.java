@@ -8,13 +8,16 @@ import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.engine.model.WindowProgram;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.stateclient.lookup.JobView;
 import io.keylane.stateclient.lookup.KeyState;
+import io.keylane.stateclient.lookup.LaneCheckpoint;
 import io.keylane.stateclient.lookup.Lookup;
+import io.keylane.stateclient.lookup.Lookup.InputRule;
 import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.stateclient.lookup.LookupException;
 import java.time.Duration;
@@ -46,7 +49,7 @@ public final class LookupReader {
     private Set<StateSchema.Kind> collectionKinds = Set.of(StateSchema.Kind.MAP, StateSchema.Kind.LIST);
     private List<String> keys = ALL_KEYS;
     private boolean omitsExpiringStates;
-    private boolean acceptsAppliedOffsets = true;
+    private InputRule inputRule = InputRule.LANE_CHECKPOINT;
     private @Nullable KeyState previousState;
 
     public LookupReader(TestCluster cluster) {
@@ -74,7 +77,7 @@ public final class LookupReader {
 
     /** Makes later lookups require all input up to the offsets of their checkpoint. */
     public void rejectAppliedOffsets() {
-        acceptsAppliedOffsets = false;
+        inputRule = InputRule.ALL_INPUT;
     }
 
     public void selectKey(String key) {
@@ -84,6 +87,11 @@ public final class LookupReader {
     /** Starts one lookup. */
     public CompletableFuture<List<KeyState>> startLookup() {
         return lookUpKeys(false);
+    }
+
+    /** Starts one lookup that passes the checkpoint of an earlier result back. */
+    public CompletableFuture<List<KeyState>> startLookupWithMinimum() {
+        return lookUpKeys(true);
     }
 
     /** Runs the simulation until one lookup has ended. */
@@ -128,16 +136,24 @@ public final class LookupReader {
                 view,
                 keys.stream().map(key -> key.getBytes(UTF_8)).toList(),
                 selection,
-                Collections.nCopies(keys.size(), minimum),
-                acceptsAppliedOffsets);
+                Collections.nCopies(
+                        keys.size(), floorState == null ? LaneCheckpoint.INITIAL : floorState.getLaneCheckpoint()),
+                floorState != null && inputRule == InputRule.LANE_CHECKPOINT && random.nextBoolean()
+                        ? InputRule.APPLIED_OFFSETS
+                        : inputRule);
         return client.readKeys(lookup).thenApply(states -> {
-            if (!lookup.acceptsAppliedOffsets()
+            if (lookup.inputRule() == InputRule.ALL_INPUT
                     && states.stream().anyMatch(state -> !state.appliedOffsets().isEmpty())) {
                 throw new PromiseViolation(P2, "A lookup has returned appliedOffsets, which it did not accept");
             }
             IntStream.range(0, keys.size()).forEach(index -> checkState(keys.get(index), states.get(index), minimum));
             if (floorState != null) {
                 states.forEach(state -> checkShardCommit(state, floorState));
+            }
+            if (floorState != null
+                    && lookup.inputRule() != InputRule.APPLIED_OFFSETS
+                    && cluster.getChecker().hasJobId(view.getVersion().jobId())) {
+                states.forEach(state -> cluster.getChecker().checkMinimumInput(state, floorState));
             }
             previousState = states.get(random.nextInt(states.size()));
             return states;
@@ -146,18 +162,23 @@ public final class LookupReader {
 
     /** Does not depend on the identifiers that the client computes. */
     private static void checkShardCommit(KeyState state, KeyState floorState) {
-        if (state.shard() == floorState.shard() && floorState.getCheckpoint().isAfter(state.getCheckpoint())) {
+        // A result without its notice is of an aligned checkpoint, which all shards have.
+        CheckpointId minCommit =
+                floorState.getCheckpoint().equals(floorState.view().getCommit(floorState.shard()))
+                        ? floorState.view().getCommit(state.shard())
+                        : floorState.getCheckpoint();
+        if (minCommit.isAfter(state.getCheckpoint())) {
             throw new PromiseViolation(
                     P2,
                     "A lookup with minimum=%s returned commit=%s of its shard, which was at commit=%s",
                     floorState.getPosition(),
                     state.getCheckpoint(),
-                    floorState.getCheckpoint());
+                    minCommit);
         }
     }
 
     private void checkState(String key, KeyState state, HistoryPosition minimum) {
-        if (minimum.isAfter(state.getPosition()) || minimum.checkpoint().isAfter(state.getCheckpoint())) {
+        if (minimum.isAfter(state.getPosition())) {
             throw new PromiseViolation(
                     P2, "A lookup with minimum=%s returned checkpoint=%s", minimum, state.getPosition());
         }

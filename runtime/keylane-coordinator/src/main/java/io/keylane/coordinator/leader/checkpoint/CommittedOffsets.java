@@ -89,7 +89,7 @@ public final class CommittedOffsets {
         return new AppliedOffset(position.source(), position.partition(), position.offset());
     }
 
-    private static int getFirstAttempt(RecoveryPoint point) {
+    public static int getFirstAttempt(RecoveryPoint point) {
         return point.firstAttempt() == 0 ? point.checkpoint().attempt() : point.firstAttempt();
     }
 }

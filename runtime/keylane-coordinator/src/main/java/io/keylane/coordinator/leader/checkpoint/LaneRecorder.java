@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class LaneRecorder {
     private static final Duration RECORD_INTERVAL = Duration.ofMillis(250);
 
+    /** With lookups, the interval is this much per worker and storage node, each of which gets a directive per record. */
+    private static final Duration LOOKUP_INTERVAL_PER_NODE = Duration.ofMillis(2);
+
     /** How far lanes may lead the slowest recorded one, so that output continues without coordinators. */
     private static final Duration MAX_LEAD = Duration.ofSeconds(20);
 
@@ -65,7 +68,7 @@ public final class LaneRecorder {
         schedule = null;
     }
 
-    public void updateSchedule(JobRecord job, CheckpointTracker tracker, long intervalNanos) {
+    public void updateSchedule(JobRecord job, CheckpointTracker tracker, long intervalNanos, boolean hasLookups) {
         long leadCount = Math.max(
                 2L * tracker.getMaxOpenCount(), Math.min(MAX_LEAD_EPOCH_COUNT, MAX_LEAD.toNanos() / intervalNanos));
         // A lane commits a limited number of epochs per round trip, so a slow one needs a longer interval to keep up.
@@ -77,8 +80,21 @@ public final class LaneRecorder {
                 tracker.getMaxOpenCount(),
                 job.getAttemptEpoch() + leadCount,
                 0,
-                0);
+                0,
+                hasLookups ? computeLookupIntervalNanos(job) : 0);
         tracker.cancelStop();
+    }
+
+    /** Lookups read recorded checkpoints, so a small job records more often for them. */
+    public boolean isLookupRecordDue() {
+        return schedule != null
+                && schedule.lookupIntervalNanos() > 0
+                && context.clock.getNanos() - recordNanos >= schedule.lookupIntervalNanos();
+    }
+
+    private static long computeLookupIntervalNanos(JobRecord job) {
+        int nodeCount = job.attempt().workers().size() + job.placement().nodes().size();
+        return Math.min(RECORD_INTERVAL.toNanos(), LOOKUP_INTERVAL_PER_NODE.toNanos() * nodeCount);
     }
 
     /** Returns whether a lane or a request waits for the next record, which is then announced at once. */
@@ -92,6 +108,7 @@ public final class LaneRecorder {
 
     public boolean isRecordDue(JobRecord job, CheckpointTracker tracker) {
         return context.clock.hasElapsed(recordNanos, RECORD_INTERVAL)
+                || isLookupRecordDue()
                 || isRecordAwaited(job, tracker)
                 || (schedule != null
                         && tracker.getTriggeredEpoch() + tracker.getMaxOpenCount() > schedule.epochLimit());
@@ -105,6 +122,7 @@ public final class LaneRecorder {
     /** Returns whether the answers to the next reports announce the commit of {@code change} early enough. */
     public boolean isRoutineRecord(Change change) {
         return schedule != null
+                && schedule.lookupIntervalNanos() == 0
                 && !isLastRecordAwaited
                 && change instanceof Change.CompleteCheckpoint completion
                 && !completion.isPinned()

@@ -23,10 +23,10 @@ public final class WorkerMessenger {
             ToLongFunction<WorkerSession> getTriggeredEpoch,
             long alignedEpoch,
             boolean areSourcesPaused,
-            boolean permitsLaneCommits,
+
             @Nullable LaneSchedule schedule,
             long reportNumber) {
-        public static final Progress NONE = new Progress(session -> 0, 0, false, false, null, 0);
+        public static final Progress NONE = new Progress(session -> 0, 0, false, null, 0);
     }
 
     private final LeaderContext context;
@@ -117,7 +117,7 @@ public final class WorkerMessenger {
                         job == null ? Map.of() : computeSourceWatermarks(job),
                         job != null && job.permitsSecondReplayPass(),
                         job == null ? new int[0] : job.listResumedFlows(),
-                        progress.permitsLaneCommits(),
+                        job != null && job.permitsLaneCommits(),
                         progress.schedule(),
                         progress.reportNumber()));
     }
