@@ -1,11 +1,10 @@
 package io.keylane.simulation.fullsize;
 
-import io.keylane.simulation.fault.MachineStalls;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The times at which Kafka's requests end. A request takes a random CPU time, which the stalls of its broker lengthen. */
-record Brokers(List<MachineStalls> machines, RandomGenerator random) {
+record Brokers(List<Machine> machines, RandomGenerator random) {
     private static final double MEDIAN_REQUEST_NANOS = 4e6;
     private static final double REQUEST_LOG_DEVIATION = 0.9;
 
@@ -30,6 +29,9 @@ record Brokers(List<MachineStalls> machines, RandomGenerator random) {
 
     private long callBroker(int index, long startNanos) {
         long cpuNanos = (long) (MEDIAN_REQUEST_NANOS * Math.exp(REQUEST_LOG_DEVIATION * random.nextGaussian()));
-        return machines.get(index % machines.size()).computeEndNanos(startNanos, cpuNanos);
+        Machine machine = machines.get(index % machines.size());
+        // A request passes a network thread and a handler thread.
+        return machine.stalls.computeEndNanos(
+                startNanos + machine.drawWakeUpNanos() + machine.drawWakeUpNanos(), cpuNanos);
     }
 }

@@ -34,8 +34,6 @@ import org.assertj.core.api.Assertions;
 final class FullSizeCluster {
     private static final NetworkConditions NETWORK = new NetworkConditions(300_000, 1_500_000, 0, 0, 0, 0);
     private static final Duration MAX_RAFT_DELAY = Duration.ofMillis(10);
-    private static final long LOG_ACTION_NANOS = 4_000_000;
-    private static final long READ_ACTION_NANOS = 200_000;
 
     record WorkerProcess(Machine machine, Worker worker, MeterRegistry meters) {}
 
@@ -54,11 +52,7 @@ final class FullSizeCluster {
         simulation = new SimulatedCluster(options.seed);
         simulation.setDefersEffects(true);
         simulation.getNetwork().setConditions(NETWORK);
-        var brokers = new Brokers(
-                addMachines(MachineRole.BROKER, options.getBrokerCount()).stream()
-                        .map(machine -> machine.stalls)
-                        .toList(),
-                simulation.createRandom());
+        var brokers = new Brokers(addMachines(MachineRole.BROKER, options.getBrokerCount()), simulation.createRandom());
         payments = new PaymentTopic(simulation, options, brokers);
         scores = new ScoreTopic(simulation, options, brokers, payments);
         List<Machine> coordinators = addMachines(MachineRole.COORDINATOR, 3);
@@ -90,9 +84,11 @@ final class FullSizeCluster {
 
     void scheduleStalls(int secondCount) {
         var recordedStalls = new RecordedStalls(simulation.createRandom());
-        for (Machine machine : machines) {
-            recordedStalls.scheduleStalls(
-                    machine.stalls, machine.role, listMachines(machine.role).indexOf(machine), secondCount);
+        // The coordinators lost almost no time, and SimulatedLog would drop a proposal during a stall.
+        for (Machine machine : machines.stream()
+                .filter(other -> other.role != MachineRole.COORDINATOR)
+                .toList()) {
+            recordedStalls.scheduleStalls(machine, listMachines(machine.role).indexOf(machine), secondCount);
         }
     }
 
@@ -121,9 +117,6 @@ final class FullSizeCluster {
     }
 
     private void startStorageNode(Machine machine, List<NodeEndpoint> coordinators) {
-        machine.node.setLoopDelay(name -> name.equals("storage-log")
-                ? LOG_ACTION_NANOS
-                : name.startsWith("storage-read-") ? READ_ACTION_NANOS : 0);
         // An epoch has fewer reads than at the full rate, but as often one whose first attempt and hedge are both slow.
         var profile = LatencyProfile.parse(String.format(
                 Locale.ROOT, "uniform:2ms-10ms,%.1f%%=uniform:50ms-60ms", 1.2 * Math.sqrt(options.scale)));

@@ -88,10 +88,13 @@ final class FullSizeRun {
                         .formatValues(0.5, 0.99, 0.999, 1));
         rows.putAll(epochs.formatRows());
         rows.put(
-                "The slowest workers, mean ms",
+                "The slowest workers, mean ms in each phase",
                 epochs.listWorkers().stream()
                         .limit(SLOW_WORKER_COUNT)
-                        .map(worker -> worker.host() + " " + formatNumber(worker.getTotalMs()))
+                        .map(worker -> worker.host() + " "
+                                + worker.meanMsByStep().stream()
+                                        .map(Math::round)
+                                        .toList())
                         .collect(Collectors.joining("; ")));
         rows.put(
                 "A source's seconds of waiting for",

@@ -24,6 +24,10 @@ final class Machine implements Environment, Transport {
 
     private static final long PACKET_PERIOD_NANOS = 20_000_000;
     private static final long SPEED_PERIOD_NANOS = 500_000_000;
+    private static final long WAKE_UP_NANOS_PER_STOLEN_CORE = 3_000_000;
+    private static final long MIN_IDLE_NANOS = 200_000;
+    private static final long LOG_ACTION_NANOS = 4_000_000;
+    private static final long READ_ACTION_NANOS = 200_000;
 
     /** A message that shares its packet with the previous one costs this part of a single one. */
     private static final int BATCH_DIVISOR = 3;
@@ -38,6 +42,9 @@ final class Machine implements Environment, Transport {
     long messageCpuNanos;
     private final SimulatedCluster simulation;
     private final Map<Connection, List<Message>> unwrittenMessages = new HashMap<>();
+    private final Map<String, Long> activeNanosByLoop = new HashMap<>();
+    private final RandomGenerator random;
+    private double stolenCores;
     private long packetCount;
     private double kernelCores;
 
@@ -46,8 +53,20 @@ final class Machine implements Environment, Transport {
         this.role = role;
         node = simulation.startNode(name);
         stalls = new MachineStalls(simulation, node);
+        random = simulation.createRandom();
+        node.setLoopDelay(this::drawActionDelayNanos);
         updateKernelCores();
-        updateSpeed(simulation.createRandom());
+        updateSpeed();
+    }
+
+    /** Sets what the hypervisor takes from the machine after {@code delayNanos}. */
+    void scheduleStolenCores(long delayNanos, double cores) {
+        simulation.schedule(delayNanos, () -> stolenCores = cores);
+    }
+
+    /** Returns the time until the hypervisor runs the core of a thread that wakes. */
+    long drawWakeUpNanos() {
+        return stolenCores == 0 ? 0 : (long) (WAKE_UP_NANOS_PER_STOLEN_CORE * stolenCores * random.nextExponential());
     }
 
     /** Charges the calling action. It takes longer while more threads run than the machine has cores. */
@@ -98,9 +117,20 @@ final class Machine implements Environment, Transport {
         consumeCpuTime(cpuNanos);
     }
 
-    private void updateSpeed(RandomGenerator random) {
+    private long drawActionDelayNanos(String loopName) {
+        long nowNanos = simulation.getNanos();
+        boolean wasIdle = nowNanos - activeNanosByLoop.getOrDefault(loopName, 0L) > MIN_IDLE_NANOS;
+        long delayNanos = (wasIdle ? drawWakeUpNanos() : 0)
+                + (loopName.equals("storage-log")
+                        ? LOG_ACTION_NANOS
+                        : loopName.startsWith("storage-read-") ? READ_ACTION_NANOS : 0);
+        activeNanosByLoop.put(loopName, nowNanos + delayNanos);
+        return delayNanos;
+    }
+
+    private void updateSpeed() {
         stalls.setCostFactor(Math.exp(role.speedLogDeviation * random.nextGaussian()));
-        simulation.schedule(SPEED_PERIOD_NANOS, () -> updateSpeed(random));
+        simulation.schedule(SPEED_PERIOD_NANOS, this::updateSpeed);
     }
 
     private void updateKernelCores() {

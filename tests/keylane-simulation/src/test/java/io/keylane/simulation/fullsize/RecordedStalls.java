@@ -1,6 +1,5 @@
 package io.keylane.simulation.fullsize;
 
-import io.keylane.simulation.fault.MachineStalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +28,8 @@ final class RecordedStalls {
         }
     }
 
-    void scheduleStalls(MachineStalls machine, MachineRole role, int machineIndex, int secondCount) {
+    void scheduleStalls(Machine machine, int machineIndex, int secondCount) {
+        MachineRole role = machine.role;
         List<String> records = lines.stream()
                 .filter(line -> line.startsWith(role.getLabel() + " "))
                 .toList();
@@ -40,10 +40,11 @@ final class RecordedStalls {
             int digitIndex = (second + 13 * (machineIndex / records.size())) % digits.length();
             double stolenCores = CORES_PER_DIGIT * Character.digit(digits.charAt(digitIndex), Character.MAX_RADIX);
             double meanRunNanos = (MIN_SLICE_NANOS + MAX_SLICE_NANOS) / 2.0 * role.recordedBusyCores / stolenCores;
+            machine.scheduleStolenCores(second * SECOND_NANOS, stolenCores);
             long endNanos = (second + 1) * SECOND_NANOS;
             while (stolenCores > 0 && (delayNanos += 1 + (long) (meanRunNanos * random.nextExponential())) < endNanos) {
                 long sliceNanos = random.nextLong(MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-                machine.scheduleStall(delayNanos, sliceNanos);
+                machine.stalls.scheduleStall(delayNanos, sliceNanos);
                 delayNanos += sliceNanos;
                 endNanos = Math.max(endNanos, delayNanos);
             }
