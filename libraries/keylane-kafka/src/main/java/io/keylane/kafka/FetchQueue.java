@@ -199,6 +199,14 @@ final class FetchQueue implements FetchTarget {
         permitsEarlyReads = true;
     }
 
+    /** Returns whether the next records of {@code queue} are released, or may be read before that. */
+    boolean canPollRecords(PartitionQueue queue) {
+        FetchedRecords records = queue.entries.peek();
+        return records != null
+                && (records.getReleaseState().isReleased()
+                        || (records.getReleaseState().isCheckDeferred() && !hasUnreadPartitions()));
+    }
+
     /** Returns the next released records of {@code queue}, or null. {@code wakeFetcher} runs if the capacity was exhausted. */
     @Nullable
     FetchedRecords pollRecords(PartitionQueue queue, Runnable wakeFetcher) {
@@ -208,21 +216,16 @@ final class FetchQueue implements FetchTarget {
     /** Also returns records whose check is deferred, if {@code tryHoldCheckpoint} accepts them. */
     @Nullable
     FetchedRecords pollRecords(PartitionQueue queue, Runnable wakeFetcher, Predicate<ReleaseState> tryHoldCheckpoint) {
-        FetchedRecords records = queue.entries.peek();
-        if (records == null) {
+        if (!canPollRecords(queue)) {
             return null;
         }
+        FetchedRecords records = queue.entries.element();
         ReleaseState state = records.getReleaseState();
-        if (!state.isReleased()) {
-            if (!state.isCheckDeferred() || hasUnreadPartitions()) {
-                return null;
-            }
-            if (!tryHoldCheckpoint.test(state)) {
-                permitsEarlyReads = false;
-                state.requireCheck();
-                wakeFetcher.run();
-                return null;
-            }
+        if (!state.isReleased() && !tryHoldCheckpoint.test(state)) {
+            permitsEarlyReads = false;
+            state.requireCheck();
+            wakeFetcher.run();
+            return null;
         }
         queue.entries.remove();
         if (queuedBytes.getAndAdd(-estimateBytes(records)) >= getCapacityBytes()) {

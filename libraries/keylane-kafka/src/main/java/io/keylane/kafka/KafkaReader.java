@@ -8,7 +8,7 @@ import io.keylane.kafka.client.EndOffsetRequest;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordCursor;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,11 +35,9 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     private final String topicName;
     private final FetchQueue queue;
     private final Fetcher fetcher;
-    private final Map<Integer, PartitionReader> readersByPartition = new HashMap<>();
+    private final Map<Integer, PartitionReader> readersByPartition = new LinkedHashMap<>();
 
-    /** The first is read until its current response ends. */
-    private final ArrayDeque<PartitionReader> readOrder = new ArrayDeque<>();
-
+    private final ReadOrder<PartitionReader> readOrder;
     private final ArrayDeque<RecordCursor> idleCursors = new ArrayDeque<>();
     private long polledBytes;
 
@@ -54,8 +52,8 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             var reader = new PartitionReader(
                     queue.getQueue(start.partition()), start, queue.getOffsetLimit(start.partition()));
             readersByPartition.put(start.partition(), reader);
-            readOrder.add(reader);
         }
+        readOrder = new ReadOrder<>(List.copyOf(readersByPartition.values()));
         fetcher = Fetcher.addReader(topic, partitions, queue);
     }
 
@@ -64,20 +62,18 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         RuntimeException failure = queue.findFailure();
         int recordCount = 0;
         polledBytes = 0;
-        for (int unproductiveCount = 0;
-                recordCount < maxRecordCount
-                        && polledBytes < MAX_POLL_BYTES
-                        && unproductiveCount < readOrder.size(); ) {
-            PartitionReader reader = readOrder.getFirst();
-            if (openResponseCount == 0 && queue.isEmpty()) {
+        while (recordCount < maxRecordCount
+                && polledBytes < MAX_POLL_BYTES
+                && (openResponseCount > 0 || !queue.isEmpty())) {
+            PartitionReader reader = readOrder.selectPartition(next -> output.isPaused(next.partitionQueue.partition));
+            if (reader == null) {
                 break;
             }
-            Response response = output.isPaused(reader.partitionQueue.partition) ? null : reader.openResponse(output);
-            recordCount += response == null ? 0 : reader.emitRecords(response, output, maxRecordCount - recordCount);
-            unproductiveCount = response != null && reader.response == null ? 0 : unproductiveCount + 1;
-            if (recordCount < maxRecordCount && polledBytes < MAX_POLL_BYTES) {
-                readOrder.addLast(readOrder.removeFirst());
-            }
+            Response response = reader.openResponse(output);
+            int emittedCount =
+                    response == null ? 0 : reader.emitRecords(response, output, maxRecordCount - recordCount);
+            readOrder.recordRead(emittedCount);
+            recordCount += emittedCount;
         }
         if (recordCount == 0 && failure != null) {
             throw failure;
@@ -119,7 +115,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     public void close() {
         queue.close();
         fetcher.removeReader(queue);
-        for (PartitionReader reader : readOrder) {
+        for (PartitionReader reader : readersByPartition.values()) {
             if (reader.response != null) {
                 reader.response.cursor.close();
             }
@@ -128,7 +124,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
     private record Response(FetchedRecords records, RecordCursor cursor) {}
 
-    private final class PartitionReader {
+    private final class PartitionReader implements ReadOrder.Partition {
         final PartitionQueue partitionQueue;
         final long offsetLimit;
 
@@ -145,10 +141,33 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             partitionQueue.isAtOffsetLimit = start.offset() >= offsetLimit;
         }
 
+        @Override
+        public boolean hasResponse() {
+            return response != null || queue.canPollRecords(partitionQueue);
+        }
+
+        @Override
+        public boolean hasOpenResponse() {
+            return response != null;
+        }
+
+        @Override
+        public long getLag() {
+            return partitionQueue.getEndOffset() - getNextRecords().getStartOffset();
+        }
+
+        @Override
+        public long getTimestamp() {
+            return getNextRecords().getFirstTimestamp();
+        }
+
+        private FetchedRecords getNextRecords() {
+            return response == null ? partitionQueue.entries.element() : response.records;
+        }
+
         @Nullable
         Response openResponse(SourceOutput<?> output) {
-            FetchedRecords records =
-                    response == null && !partitionQueue.entries.isEmpty() ? pollResponse(output) : null;
+            FetchedRecords records = response == null ? pollResponse(output) : null;
             // Responses beyond the limit must not occupy the capacity of the other partitions.
             while (records != null && partitionQueue.isAtOffsetLimit) {
                 records = pollResponse(output);

@@ -149,6 +149,11 @@ public final class FetchedRecords {
         return batches.stream().mapToLong(RecordBatch::maxTimestamp).max().orElse(Long.MIN_VALUE);
     }
 
+    /** Returns the latest time of the first committed batch, or {@link Long#MIN_VALUE} without one. */
+    public long getFirstTimestamp() {
+        return batches.isEmpty() ? Long.MIN_VALUE : batches.get(0).maxTimestamp();
+    }
+
     /** Returns the requested offset. The first batch may begin before it. */
     public long getStartOffset() {
         return startOffset;
