@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The roles and node names for which a certificate was issued, as URIs among its subject alternative names. A certificate that
- * names no role has all, and one that names no node may take any name.
+ * names no role has none, and one that names no node may take any name.
  */
 public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
     public static final CertificateScope UNRESTRICTED = new CertificateScope(EnumSet.allOf(Role.class), List.of());
@@ -26,7 +26,7 @@ public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
     /** Starts the random node name of a command. */
     public static final String TOOL_NAME_PREFIX = "tool-";
 
-    private static final String ROLE_PREFIX = "urn:keylane:role:";
+    static final String ROLE_PREFIX = "urn:keylane:role:";
     private static final String NODE_PREFIX = "urn:keylane:node:";
 
     /** A coordinator has the admin token, with which it verifies requests, so that role includes {@code admin}. */
@@ -40,7 +40,7 @@ public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
     public static CertificateScope fromCertificate(X509Certificate certificate) throws CertificateParsingException {
         List<String> roleNames = listUriSuffixes(certificate, ROLE_PREFIX);
         Set<Role> roles = EnumSet.allOf(Role.class);
-        roles.removeIf(role -> !roleNames.isEmpty() && !roleNames.contains(role.toString()));
+        roles.removeIf(role -> !roleNames.contains(role.toString()));
         return new CertificateScope(roles, listUriSuffixes(certificate, NODE_PREFIX));
     }
 
@@ -51,7 +51,9 @@ public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
 
     /** Returns why the holder may not be {@code nodeName} in {@code role}, or null. A null {@code role} is not checked. */
     public @Nullable String findViolation(String nodeName, @Nullable Role role) {
-        if (role != null && !roles.contains(role)) {
+        if (roles.isEmpty()) {
+            return "The certificate of '%s' names no role".formatted(nodeName);
+        } else if (role != null && !roles.contains(role)) {
             return "The certificate of '%s' has roles=%s, expected %s".formatted(nodeName, roles, role);
         }
         boolean isTool =

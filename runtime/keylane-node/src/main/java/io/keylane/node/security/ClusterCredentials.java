@@ -144,7 +144,13 @@ public final class ClusterCredentials {
             Path chainFile = directory.resolve(NODE_CERTIFICATE_FILE);
             List<X509Certificate> chain = CertificateChains.readChain(chainFile, key);
             CertificateChains.checkChain(chainFile, chain, authorities);
-            return new TlsContexts(authorities, chain, key);
+            var contexts = new TlsContexts(authorities, chain, key);
+            if (contexts.getScope().roles().isEmpty()) {
+                throw new StartupException(
+                        "%s names no role. Issue a certificate with keylane init --from --role, or with a URI such as %sworker among its subject alternative names"
+                                .formatted(chainFile, CertificateScope.ROLE_PREFIX));
+            }
+            return contexts;
         } catch (IOException | GeneralSecurityException exception) {
             throw describeFailure(directory, exception);
         }

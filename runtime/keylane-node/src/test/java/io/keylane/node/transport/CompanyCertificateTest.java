@@ -12,24 +12,31 @@ import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.protocol.message.Role;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.jce.provider.BouncyCastleProvider;
@@ -112,6 +119,17 @@ class CompanyCertificateTest extends TransportFixture {
     }
 
     @Test
+    void grantsNothingToCertificateWithoutRole() throws Exception {
+        Identity node = issueCertificate("plain-node", "EC", root, 30);
+        var scope = CertificateScope.fromCertificate((X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(node.certificate().getBytes(StandardCharsets.UTF_8))));
+
+        assertThat(scope.roles()).isEmpty();
+        assertThat(scope.findViolation("worker-0", null)).contains("names no role");
+        assertRefused(formatPem(node.keys().getPrivate()), node.certificate(), "names no role");
+    }
+
+    @Test
     void grantsAdminRoleToCoordinator() {
         assertThat(new CertificateScope(Set.of(Role.COORDINATOR), List.of()).findViolation("tool-1", Role.ADMIN))
                 .isNull();
@@ -144,7 +162,16 @@ class CompanyCertificateTest extends TransportFixture {
                 Date.from(Instant.now().plus(Duration.ofDays(validDayCount))),
                 new X500Name("CN=" + name),
                 keys.getPublic());
-        builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(!name.equals("node")));
+        builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(!name.endsWith("node")));
+        if (name.equals("node")) {
+            builder.addExtension(
+                    Extension.subjectAlternativeName,
+                    false,
+                    new GeneralNames(Stream.of(Role.values())
+                            .map(value ->
+                                    new GeneralName(GeneralName.uniformResourceIdentifier, "urn:keylane:role:" + value))
+                            .toArray(GeneralName[]::new)));
+        }
         if (usages.length > 0) {
             builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(usages));
         }
