@@ -8,7 +8,7 @@ as an in-sync replica, or as an eligible one (KIP-966) while fewer than `min.ins
 **Fix.** In each leader epoch after the first, `TruncationCheck` withholds end offsets until that many replicas are in sync, which empties the eligible set, and each has reported a log that is no longer than the leader's.
 A replica that the worker cannot reach (broadcast-6) counts after 45 s in sync, since a leader with the default `replica.lag.time.max.ms` drops one that has not fetched by then. A later loss of followers in that epoch stops nothing.
 
-Not covered: an unclean election, and a higher `replica.lag.time.max.ms` while a follower's fetches stall and it does not answer. Late updates are logged and counted.
+The wait now follows the leader's own `replica.lag.time.max.ms` (`ReplicaLagLookup`). Not covered: an unclean election, and a higher setting that the principal may not read. Late updates are logged and counted.
 
 **Tests.** `ReplicatedTopicTest.confirmsNoAppendsWhileFormerLeaderRemainsEligible`, `TruncationCheckTest`.
 

@@ -31,7 +31,8 @@ final class EndOffsetRequests {
         this.client = client;
         this.topic = topic;
         this.growthMonitor = growthMonitor;
-        truncationCheck = new TruncationCheck(new MinInSyncLookup(client, topic)::pollSetting);
+        truncationCheck = new TruncationCheck(
+                new MinInSyncLookup(client, topic)::pollSetting, new ReplicaLagLookup(client)::pollSetting);
     }
 
     void addRequest(EndOffsetRequest request) {

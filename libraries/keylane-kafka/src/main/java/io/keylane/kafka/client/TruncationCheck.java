@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 
 /**
  * Decides whether a leader's log has all records that any later leader can have. After an election, a replica keeps the former leader's
@@ -14,9 +15,6 @@ import java.util.function.IntSupplier;
  * <p>Thread ownership: the consumer's thread.
  */
 final class TruncationCheck {
-    /** A replica that stays in sync for 1.5 times the default {@code replica.lag.time.max.ms} has fetched from the leader. */
-    static final long MAX_LAG_MILLIS = 45_000;
-
     private static final class LeaderEpoch {
         final int number;
         final long firstCheckMillis;
@@ -32,9 +30,11 @@ final class TruncationCheck {
 
     private final Map<Integer, LeaderEpoch> epochsByPartition = new HashMap<>();
     private final IntSupplier getMinInSyncCount;
+    private final IntToLongFunction getMaxLagMillis;
 
-    /** {@code getMinInSyncCount} may overestimate the topic's setting. */
-    TruncationCheck(IntSupplier getMinInSyncCount) {
+    /** The functions may overestimate the topic's {@code min.insync.replicas} and a broker's {@code replica.lag.time.max.ms}. */
+    TruncationCheck(IntSupplier getMinInSyncCount, IntToLongFunction getMaxLagMillis) {
+        this.getMaxLagMillis = getMaxLagMillis;
         this.getMinInSyncCount = getMinInSyncCount;
     }
 
@@ -55,9 +55,11 @@ final class TruncationCheck {
                 }
             }
             int inSyncCount = replicas.inSyncReplicas().size();
+            // A replica that stays in sync for 1.5 times the leader's maximum lag has fetched from it.
             epoch.hasPassed = (inSyncCount >= replicas.replicas().size() || inSyncCount >= getMinInSyncCount.getAsInt())
                     && (epoch.truncatedReplicaIds.containsAll(replicas.inSyncReplicas())
-                            || nowMillis - epoch.firstCheckMillis >= MAX_LAG_MILLIS);
+                            || nowMillis - epoch.firstCheckMillis
+                                    >= 1.5 * getMaxLagMillis.applyAsLong(replicas.leaderId()));
         }
         return epoch.hasPassed;
     }

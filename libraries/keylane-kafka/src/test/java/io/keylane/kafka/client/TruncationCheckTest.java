@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class TruncationCheckTest {
     private static final List<Integer> ALL_REPLICAS = List.of(1, 2, 3);
 
-    private final TruncationCheck check = new TruncationCheck(() -> 2);
+    private long maxLagMillis = 30_000;
+    private final TruncationCheck check = new TruncationCheck(() -> 2, brokerId -> maxLagMillis);
 
     @Test
     void waitsForInSyncReplicaThatMayHaveFurtherRecords() {
@@ -21,7 +22,17 @@ class TruncationCheckTest {
     @Test
     void acceptsUnreachableReplicaThatStaysInSync() {
         assertThat(checkLeader(1, ALL_REPLICAS, Map.of(1, 10L, 2, 10L), 0)).isFalse();
-        assertThat(checkLeader(1, ALL_REPLICAS, Map.of(1, 10L, 2, 10L), TruncationCheck.MAX_LAG_MILLIS))
+        assertThat(checkLeader(1, ALL_REPLICAS, Map.of(1, 10L, 2, 10L), 45_000)).isTrue();
+    }
+
+    @Test
+    void waitsForUnreachableReplicaAsLongAsLeaderToleratesItsLag() {
+        maxLagMillis = 120_000;
+
+        assertThat(checkLeader(1, ALL_REPLICAS, Map.of(1, 10L, 2, 10L), 0)).isFalse();
+        assertThat(checkLeader(1, ALL_REPLICAS, Map.of(1, 10L, 2, 10L), 179_999))
+                .isFalse();
+        assertThat(checkLeader(1, ALL_REPLICAS, Map.of(1, 10L, 2, 10L), 180_000))
                 .isTrue();
     }
 
@@ -31,8 +42,7 @@ class TruncationCheckTest {
         assertThat(checkLeader(1, List.of(1, 2), Map.of(1, 10L, 2, 10L), 0)).isTrue();
         assertThat(checkLeader(1, List.of(1), Map.of(1, 10L), 0)).isTrue();
         assertThat(checkLeader(2, List.of(1), Map.of(1, 10L), 0)).isFalse();
-        assertThat(checkLeader(2, List.of(1), Map.of(1, 10L), TruncationCheck.MAX_LAG_MILLIS))
-                .isFalse();
+        assertThat(checkLeader(2, List.of(1), Map.of(1, 10L), 45_000)).isFalse();
     }
 
     private boolean checkLeader(
