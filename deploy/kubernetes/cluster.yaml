@@ -28,3 +28,7 @@ data:
     worker.tasks=4
     worker.job=fraud
     worker.job-arguments=["--bootstrap-servers", "kafka:9092"]
+  # The readiness probe. Its arguments are the security directory and the admin port.
+  check-ready: |
+    echo "Authorization: Bearer $(cat "$1/monitor.token")" | curl --silent --show-error --fail-with-body --noproxy '*' --header @- \
+      --cacert "$1/ca.crt" --cert "$1/node.crt" --key "$1/node.key" "https://localhost:$2/ready"

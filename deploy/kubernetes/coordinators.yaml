@@ -14,7 +14,12 @@ spec:
     metadata:
       labels: {app: keylane, role: coordinator}
     spec:
-      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -32,11 +37,15 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
           resources:
             requests: {cpu: "1", memory: 1536Mi}
             limits: {memory: 1536Mi}
           readinessProbe:
-            tcpSocket: {port: 7001}
+            exec: {command: [sh, /etc/keylane/check-ready, /etc/keylane-security, "7001"]}
+            timeoutSeconds: 5
           volumeMounts:
             - {name: config, mountPath: /etc/keylane}
             - {name: security, mountPath: /etc/keylane-security}

@@ -19,11 +19,18 @@ spec:
     metadata:
       labels: {app: keylane-gateway}
     spec:
-      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
       containers:
         - name: gateway
           image: keylane:0.5.0
           args: [gateway, --config=/etc/keylane/keylane.properties, --port=7200]
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
           resources:
             requests: {cpu: "2", memory: 1Gi}
             limits: {memory: 1Gi}

@@ -14,7 +14,12 @@ spec:
     metadata:
       labels: {app: keylane, role: storage}
     spec:
-      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -35,11 +40,15 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: NODE_NAME
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
           resources:
             requests: {cpu: "3", memory: 12Gi}
             limits: {memory: 12Gi}
           readinessProbe:
-            tcpSocket: {port: 7001}
+            exec: {command: [sh, /etc/keylane/check-ready, /etc/keylane-security, "7001"]}
+            timeoutSeconds: 5
           volumeMounts:
             - {name: config, mountPath: /etc/keylane}
             - {name: security, mountPath: /etc/keylane-security}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DemoIT {
     private static final String FIRST_STEP = "Starting Kafka in ";
@@ -19,12 +20,13 @@ class DemoIT {
     }
 
     @Test
-    void cleansUpAfterSignal() throws Exception {
-        Process demo = Keylane.prepareCommand("demo", "--base-port", Keylane.findFreePorts())
-                .redirectErrorStream(true)
-                .start();
+    void cleansUpAfterSignal(@TempDir Path temporaryDirectory) throws Exception {
+        ProcessBuilder command = Keylane.prepareCommand("demo", "--base-port", Keylane.findFreePorts());
+        command.environment().put("TMPDIR", temporaryDirectory.toString());
+        Process demo = command.redirectErrorStream(true).start();
         try (BufferedReader output = demo.inputReader()) {
             String firstLine = output.readLine();
+            assertThat(firstLine).contains(FIRST_STEP + temporaryDirectory);
             assertThat(output.lines().anyMatch(line -> line.contains("Sending payments")))
                     .isTrue();
             demo.toHandle().destroy();

@@ -13,6 +13,8 @@ import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows docs/operations/deployment.md on one machine, with TLS and a job from outside the distribution. */
 class DeploymentIT {
@@ -90,6 +92,7 @@ class DeploymentIT {
                         "{\"operator\":\"counter\",\"key\":42,\"state\":\"count\",\"value\":100}");
         Keylane.runCommand("state", "get", target, classPath, "counter", "text").requireFailure("format='long'");
         checkGateway(file);
+        checkReadinessProbe();
         decommissionNode(target);
         Keylane.runCommand("cluster", "stop", target).requireSuccess();
         assertThat(Keylane.runCommand("status", target).output()).contains("STOPPED");
@@ -107,6 +110,33 @@ class DeploymentIT {
             }
         }
         assertThat(entryNames).isNotEmpty().noneMatch(name -> name.contains("/testing/") || name.contains("/chaos/"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinators", "storage", "workers", "gateways"})
+    void restrictsPodsAndProbesTheirReadiness(String name) throws IOException {
+        assertThat(readManifest(name))
+                .contains(
+                        "runAsNonRoot: true", "type: RuntimeDefault", "allowPrivilegeEscalation: false", "drop: [ALL]")
+                .containsAnyOf("/etc/keylane/check-ready", "path: /ready");
+    }
+
+    private void checkReadinessProbe() throws IOException {
+        String script = readManifest("cluster").split("check-ready: \\|", 2)[1];
+        for (int index = 0; index < nodes.size(); index++) {
+            String security = directory
+                    .resolve(index < 3 ? "security" : "member/security")
+                    .toString();
+            var probe = new ProcessBuilder(
+                    "sh", "-c", script, "check-ready", security, Integer.toString(basePort + 2 * index + 1));
+            Keylane.waitUntil(
+                    "node %d is ready".formatted(index),
+                    () -> Keylane.runProcess(probe).output().contains("READY"));
+        }
+    }
+
+    private static String readManifest(String name) throws IOException {
+        return Files.readString(Path.of(System.getProperty("keylane.root"), "deploy/kubernetes", name + ".yaml"));
     }
 
     private void checkGateway(Path configurationFile) throws IOException {

@@ -18,6 +18,7 @@ import io.keylane.cli.command.SkipCommand;
 import io.keylane.cli.command.StateCommand;
 import io.keylane.cli.command.StatusCommand;
 import io.keylane.engine.keyed.ArgumentMask;
+import io.keylane.node.AddressCache;
 import io.keylane.node.StartupException;
 import io.keylane.storage.object.ObjectStoreException;
 import io.keylane.transfer.savepoint.SavepointAddress;
@@ -80,6 +81,7 @@ public final class Main {
     }
 
     public static void main(String[] arguments) {
+        AddressCache.limitTimeToLive();
         System.exit(createCommandLine().execute(arguments));
     }
 

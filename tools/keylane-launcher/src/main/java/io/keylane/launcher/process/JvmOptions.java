@@ -34,6 +34,10 @@ final class JvmOptions {
                 // Sampled buffers would record stack traces.
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED"));
+        String temporaryDirectory = System.getenv().getOrDefault("TMPDIR", "");
+        if (!temporaryDirectory.isEmpty()) {
+            options.add("-Djava.io.tmpdir=" + temporaryDirectory);
+        }
         if (Runtime.version().feature() >= FIRST_JDK_WITH_UNSAFE_WARNING) {
             options.add("--sun-misc-unsafe-memory-access=allow");
         }

@@ -1,5 +1,6 @@
 package io.keylane.launcher.process;
 
+import io.keylane.node.AddressCache;
 import io.keylane.node.NodeProcess;
 import io.keylane.node.StartupException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) {
+        AddressCache.limitTimeToLive();
         List<String> overrides = List.of(arguments).subList(2, arguments.length);
         var node = new NodeConfiguration(Role.parseName(arguments[0]), Path.of(arguments[1]), overrides);
         try {
