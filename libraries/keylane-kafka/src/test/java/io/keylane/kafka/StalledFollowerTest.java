@@ -3,11 +3,18 @@ package io.keylane.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -50,6 +57,37 @@ class StalledFollowerTest {
 
                 assertThat(reader.readThrough("b")).containsExactly("a", "b");
                 heldFetch.client().close();
+            }
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void waitsForUnreachableFollowerByLagSettingOfNewLeader(@TempDir Path directory) throws Exception {
+        try (TestBroker leader = new TestBroker(directory.resolve("1"), null, LEADER_PROPERTIES);
+                TestBroker follower = new TestBroker(directory.resolve("2"), leader, Map.of());
+                TestBroker unreachable = new TestBroker(directory.resolve("3"), leader, Map.of("node.id", "3"));
+                Admin admin = Admin.create(Map.of("bootstrap.servers", leader.getAddress()))) {
+            var partition = new TopicPartition("input", 0);
+            follower.createTopic(
+                    new NewTopic("input", Map.of(0, List.of(2, 1, 3))).configs(Map.of("min.insync.replicas", "2")));
+            admin.alterPartitionReassignments(
+                            Map.of(partition, Optional.of(new NewPartitionReassignment(List.of(1, 2, 3)))))
+                    .all()
+                    .get();
+            admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).all().get();
+            unreachable.getProxy().setReachable(false);
+            KafkaSource source = KafkaSource.builder(
+                            KafkaCluster.builder(leader.getProxy().getAddress()).build(), "input")
+                    .build();
+
+            try (TestReader reader = new TestReader(source, source.discoverPartitions())) {
+                long startNanos = System.nanoTime();
+                assertThat(TestReader.awaitAnswer(reader.requestEndOffsetAfterAppends(0)))
+                        .isZero();
+                // Kafka's default setting would take 45 s.
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                        .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(44));
             }
         }
     }
