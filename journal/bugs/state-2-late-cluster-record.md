@@ -24,9 +24,17 @@
 **Cost.** After a majority of the coordinators has restarted, two dead storage nodes block savepoints, erasures, imports, new jobs and deletions until an operator starts or decommissions one. A node that had been replaced before the restart does not count.
 Each start of a coordinator and each new storage node adds a log entry, and the latter delays the leader's messages by one sync. After an election, these changes wait for a follower's report, sent each 100 ms. The log, its snapshot and `FollowerReport` have new fields.
 
-## What remains
+## Second fix: new nodes confirm nothing at first
 
-A node that joins while the leader reaches at most one holder can confirm a change, and the records on the other nodes do not name it (`failsToKeepChangeOfNodeThatJoinedDuringOutage`).
-No later leader can know of it. Only refusing such changes would close that, and with them the restore on new nodes after the loss of all others, which the guarantees promise.
+A node that joined while the leader reached at most one holder could confirm a change, and the records on the other nodes did not name it. No later leader could know of it.
+The leader cannot tell that partition from the loss of the other nodes, so only an operator can.
+
+A new node now becomes a holder in two changes. It is *joining* until two earlier holders have synced the first, and only then counts. While too few of those run, commands name them, and `cluster decommission` ends the wait.
+
+**Cost.** If all storage nodes but one are lost, and their replacements have new names, the restore first needs a decommission of the lost ones. Replacements with the former names need none. Each new node adds one log entry.
+
+**Tests.** `confirmsNoChangeOnNodeThatJoinedDuringOutage`, which was the expected failure, `keepsChangeOfNodeThatJoinedBeforeOutage` and `confirmsChangesOnNewNodesOnceLostOnesAreDecommissioned`.
+
+## What remains
 
 As for a job's commits, a node with an empty or failed disk counts as having reported. So a change is also lost if one of its two nodes loses its disk, and the other starts after the next change.

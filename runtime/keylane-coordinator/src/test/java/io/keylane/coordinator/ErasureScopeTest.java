@@ -78,7 +78,8 @@ final class ErasureScopeTest {
                 empty.storageMembership(),
                 empty.savepoints(),
                 empty.erasures(),
-                empty.holders());
+                empty.holders(),
+                empty.joiningHolders());
         upgraded.log.commitEntry(new Command("", 0, new Change.MergeClusterRecord(record)).toBytes());
         upgraded.runForMillis(5000);
 

@@ -20,7 +20,6 @@ import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.StorageNode;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
-import io.keylane.testsupport.KnownIssue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -164,19 +163,53 @@ final class LateBackupScenarioTest {
         assertThat(listSavepointPaths()).containsExactlyInAnyOrder("first", "second");
     }
 
-    @KnownIssue("state-2: the other nodes have no record that names the new one, so a leader does not wait for it.")
-    @Test
-    void failsToKeepChangeOfNodeThatJoinedDuringOutage() {
-        List<String> lateNames = List.of(findNode(true), "storage-4");
+    @ParameterizedTest(name = "changesLeader={0}")
+    @CsvSource({"false", "true"})
+    void confirmsNoChangeOnNodeThatJoinedDuringOutage(boolean changesLeader) {
         startStorageNode("storage-4");
-        List<Interceptor> lateNodes = loseRegistration(lateNames, false);
-        registerSavepoint("second");
+        Interceptor otherNodes = isolateOtherNodes(List.of(findNode(true), "storage-4"));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        if (changesLeader) {
+            cluster.changeLeader();
+        }
+
+        assertThat(requestRegistration("first", Duration.ofSeconds(10))).isFalse();
+        assertThatThrownBy(this::listSavepointPaths)
+                .hasMessageContainingAll(findNode(false), "must learn of the new ones");
+
+        network.removeInterceptor(otherNodes);
+        registerSavepoint("first");
+    }
+
+    @Test
+    void keepsChangeOfNodeThatJoinedBeforeOutage() {
+        startStorageNode("storage-4");
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        List<Interceptor> lateNodes = loseRegistration(List.of(findNode(true), "storage-4"), false);
+        assertThat(requestRegistration("second", Duration.ofSeconds(10))).isFalse();
 
         lateNodes.forEach(network::removeInterceptor);
-        cluster.simulation.runFor(Duration.ofSeconds(5));
+        registerSavepoint("second");
 
-        assertThatThrownBy(() -> assertThat(listSavepointPaths()).contains("first"))
-                .isInstanceOf(AssertionError.class);
+        assertThat(listSavepointPaths()).containsExactlyInAnyOrder("first", "second");
+    }
+
+    @Test
+    void confirmsChangesOnNewNodesOnceLostOnesAreDecommissioned() {
+        List<String> lostNames =
+                IntStream.range(0, 4).mapToObj(index -> "storage-" + index).toList();
+        lostNames.forEach(this::isolateNode);
+        List.of("storage-4", "storage-5", "storage-6").forEach(this::startStorageNode);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(requestRegistration("first", Duration.ofSeconds(5))).isFalse();
+
+        for (String name : lostNames.subList(0, 3)) {
+            cluster.runUntil(cluster.getLeader().decommissionNode(name, true)::isDone);
+        }
+        registerSavepoint("first");
+        cluster.changeLeader();
+
+        registerSavepoint("second");
     }
 
     @Test

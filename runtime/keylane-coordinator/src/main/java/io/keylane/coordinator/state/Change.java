@@ -573,7 +573,7 @@ public sealed interface Change {
     }
 
     /** Replaces the holders of the {@link ClusterRecord}, whose revision its command expects. That command names no job. */
-    record SetRecordHolders(List<String> nodeNames) implements Change {
+    record SetRecordHolders(List<String> nodeNames, List<String> joiningNames) implements Change {
         @Override
         public <R> R accept(Visitor<R> visitor) {
             return visitor.visitSetRecordHolders(this);

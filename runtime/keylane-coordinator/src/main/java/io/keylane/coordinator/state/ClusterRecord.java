@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobs each job that is not deleted; all other ids up to {@code highestJobId} are
  * @param holders the storage nodes that may confirm its next change, in name order; empty in releases before 0.5.0
+ * @param joiningHolders those of {@code holders} that confirm nothing yet, because the others may lack a record that names them
  */
 public record ClusterRecord(
         LogIdentity identity,
@@ -18,7 +19,8 @@ public record ClusterRecord(
         StorageMembership storageMembership,
         SavepointRegistry savepoints,
         @Nullable ErasureRegistry erasures,
-        List<String> holders) {
+        List<String> holders,
+        List<String> joiningHolders) {
 
     /**
      * What orders the logs of one cluster, of which a later one starts again at term 1 after a loss.
@@ -67,16 +69,40 @@ public record ClusterRecord(
 
     public ClusterRecord withIdentity(LogIdentity newIdentity) {
         return new ClusterRecord(
-                newIdentity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints, erasures, holders);
+                newIdentity,
+                highestJobId,
+                jobs,
+                retiredAttempts,
+                storageMembership,
+                savepoints,
+                erasures,
+                holders,
+                joiningHolders);
     }
 
     public ClusterRecord withHolders(List<String> newHolders) {
         return new ClusterRecord(
-                identity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints, erasures, newHolders);
+                identity,
+                highestJobId,
+                jobs,
+                retiredAttempts,
+                storageMembership,
+                savepoints,
+                erasures,
+                newHolders,
+                List.of());
     }
 
     public ClusterRecord withJobs(int newHighestJobId, List<KnownJob> newJobs) {
         return new ClusterRecord(
-                identity, newHighestJobId, newJobs, retiredAttempts, storageMembership, savepoints, erasures, holders);
+                identity,
+                newHighestJobId,
+                newJobs,
+                retiredAttempts,
+                storageMembership,
+                savepoints,
+                erasures,
+                holders,
+                joiningHolders);
     }
 }

@@ -56,7 +56,8 @@ public final class ClusterState {
             List<String> discardedInstanceIds,
             @Nullable ErasureRegistry erasures,
             List<String> recordHolders,
-            Map<String, Long> coordinatorIncarnations) {}
+            Map<String, Long> coordinatorIncarnations,
+            List<String> joiningHolders) {}
 
     private static final int MAX_DISCARDED_INSTANCE_COUNT = 64;
 
@@ -68,6 +69,7 @@ public final class ClusterState {
     private final Deque<String> discardedInstanceIds = new ArrayDeque<>();
     private final Map<String, Long> coordinatorIncarnations = new TreeMap<>();
     private List<String> recordHolders = List.of();
+    private List<String> joiningHolders = List.of();
     private StorageMembership storageMembership = StorageMembership.INITIAL;
     private SavepointRegistry savepoints = SavepointRegistry.EMPTY;
     private ErasureRegistry erasures = ErasureRegistry.EMPTY;
@@ -113,12 +115,18 @@ public final class ClusterState {
                 storageMembership,
                 savepoints,
                 erasures,
-                recordHolders);
+                recordHolders,
+                joiningHolders);
     }
 
     /** See {@link ClusterRecord#holders}. */
     public List<String> getRecordHolders() {
         return recordHolders;
+    }
+
+    /** See {@link ClusterRecord#joiningHolders}. */
+    public List<String> getJoiningHolders() {
+        return joiningHolders;
     }
 
     /** See {@link Change.RecordCoordinators}. */
@@ -218,7 +226,8 @@ public final class ClusterState {
                 listDiscardedInstanceIds(),
                 erasures,
                 recordHolders,
-                coordinatorIncarnations));
+                coordinatorIncarnations,
+                joiningHolders));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
@@ -231,6 +240,7 @@ public final class ClusterState {
         state.identity = Objects.requireNonNullElse(stored.identity(), LogIdentity.NONE);
         state.retiredAttempts.putAll(stored.retiredAttempts());
         state.recordHolders = stored.recordHolders();
+        state.joiningHolders = stored.joiningHolders();
         state.coordinatorIncarnations.putAll(stored.coordinatorIncarnations());
         state.zonesByNode.putAll(stored.zonesByNode());
         state.discardedInstanceIds.addAll(stored.discardedInstanceIds());
@@ -294,6 +304,7 @@ public final class ClusterState {
             erasures = erasures.mergeRegistry(Objects.requireNonNullElse(record.erasures(), ErasureRegistry.EMPTY));
             storageMembership = storageMembership.mergeMembership(record.storageMembership());
             recordHolders = record.holders();
+            joiningHolders = record.joiningHolders();
         }
         identity = identity.mergeIdentity(record.identity());
         return true;
@@ -476,6 +487,7 @@ public final class ClusterState {
         public Boolean visitSetRecordHolders(Change.SetRecordHolders change) {
             boolean isCurrent = expectedRevision == identity.revision();
             recordHolders = isCurrent ? change.nodeNames() : recordHolders;
+            joiningHolders = isCurrent ? change.joiningNames() : joiningHolders;
             return isCurrent;
         }
 

@@ -16,6 +16,7 @@ import io.keylane.protocol.message.BackupMessage.BackupPosition;
 import io.keylane.protocol.message.BackupMessage.BackupRequest;
 import io.keylane.protocol.message.BackupMessage.HistoryNotice;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -106,13 +107,35 @@ public final class ClusterBackups {
     private boolean isQuorum(Set<String> syncedNames) {
         List<String> nodeNames = syncedNames.stream().filter(this::isEligible).toList();
         if (nodeNames.size() != 1) {
-            return nodeNames.size() >= Placement.WRITE_QUORUM;
+            return nodeNames.size() >= Placement.WRITE_QUORUM
+                    && listMissingVoters(nodeNames).isEmpty();
         }
         List<StorageReport> reports = listEligibleReports();
         return reports.size() > 1
                 && reports.stream()
                         .allMatch(report -> nodeNames.contains(report.endpoint().name())
                                 || !report.diskFailure().isEmpty());
+    }
+
+    /**
+     * Returns the voters outside {@code nodeNames}, if a change needs one of them. Voters are the holders that each later leader knows.
+     * The others may confirm alone only after an operator has given up all voters but one, or their disks have failed.
+     */
+    List<String> listMissingVoters(Collection<String> nodeNames) {
+        List<String> voters = context.state.getRecordHolders().stream()
+                .filter(name -> !context.state.getJoiningHolders().contains(name)
+                        && isEligible(name)
+                        && !storage.isAbandoned(name))
+                .filter(name -> {
+                    StorageReport report = storage.findReport(name);
+                    return report == null || report.diskFailure().isEmpty();
+                })
+                .toList();
+        List<String> missingNames =
+                voters.stream().filter(name -> !nodeNames.contains(name)).toList();
+        return voters.size() < Placement.WRITE_QUORUM || voters.size() - missingNames.size() >= Placement.WRITE_QUORUM
+                ? List.of()
+                : missingNames;
     }
 
     /** A decommissioned node may be removed once it has no replica, so its backup then confirms nothing. */

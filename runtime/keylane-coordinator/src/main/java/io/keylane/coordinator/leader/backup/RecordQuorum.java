@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Any two of the record's holders confirm a change, so a leader finds it in the reports of all holders but one. It needs
  * no report while a majority of the coordinator processes have run since a leader with a complete record has named them in
  * the log: each later commit is then in the log of one of them.
+ *
+ * <p>A new node becomes a holder in two changes. It confirms nothing until the others have synced the first, which names it.
  */
 public final class RecordQuorum {
     private final LeaderContext context;
@@ -47,11 +49,19 @@ public final class RecordQuorum {
     /** Returns why the record cannot change without an operator's action, or an empty string. */
     public String describeWait() {
         List<String> names = listAwaitedHolders();
-        return names.isEmpty() || !context.clock.hasElapsed(0, context.timeouts.silence())
+        if (!context.clock.hasElapsed(0, context.timeouts.silence())) {
+            return "";
+        } else if (!names.isEmpty()) {
+            return ("the storage nodes %s, which may have changes that the restarted coordinators lack. Start or decommission"
+                            + " all but one of them")
+                    .formatted(names);
+        }
+        List<String> liveNames = backups.listEligibleNames();
+        List<String> voters = backups.listMissingVoters(liveNames);
+        return voters.isEmpty() || liveNames.size() < Placement.WRITE_QUORUM
                 ? ""
-                : ("the storage nodes %s, which may have changes that the restarted coordinators lack. Start or decommission"
-                                + " all but one of them")
-                        .formatted(names);
+                : "the storage nodes %s, which must learn of the new ones. Start or decommission them"
+                        .formatted(voters);
     }
 
     /** @throws IllegalStateException if {@link #describeWait} is not empty */
@@ -73,14 +83,25 @@ public final class RecordQuorum {
             return new Command("", 0, new Change.RecordCoordinators(new TreeMap<>(incarnations)));
         }
         List<String> holders = planHolders();
-        return holders.equals(context.state.getRecordHolders()) || !canChangeHolders()
+        List<String> formerHolders = context.state.getRecordHolders();
+        boolean isNamingSynced = !context.barrier.isAwaitingAck(ClusterBackups.JOB_ID);
+        List<String> joiningNames = holders.stream()
+                .filter(name -> !formerHolders.isEmpty()
+                        && (!formerHolders.contains(name)
+                                || (!isNamingSynced
+                                        && context.state.getJoiningHolders().contains(name))))
+                .toList();
+        boolean isUnchanged = holders.equals(formerHolders) && joiningNames.equals(context.state.getJoiningHolders());
+        return isUnchanged || !canChangeHolders()
                 ? null
-                : new Command("", context.state.getIdentity().revision(), new Change.SetRecordHolders(holders));
+                : new Command(
+                        "", context.state.getIdentity().revision(), new Change.SetRecordHolders(holders, joiningNames));
     }
 
     /** A new leader first waits for the reports of all live nodes. Without two disks, the change would block the barrier. */
     private boolean canChangeHolders() {
         return isRecordComplete()
+                && backups.listMissingVoters(backups.listEligibleNames()).isEmpty()
                 && context.clock.hasElapsed(0, context.timeouts.silence())
                 && backups.listEligibleReports().stream()
                                 .filter(report -> report.diskFailure().isEmpty())
