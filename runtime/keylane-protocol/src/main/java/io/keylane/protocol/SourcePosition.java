@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation identifies the records before {@code offset} for the source; 0 if unknown
  * @param finalWatermark the last watermark before the partition {@link #hasEnded ended}; null if there is none or it is unknown
  * @param isRemoved whether the job's last attempt lacked the source
+ * @param deferredWatermarks the highest ones above {@code watermark}; empty if the checkpoint has no logged record
  */
 public record SourcePosition(
         String source,
@@ -21,7 +22,25 @@ public record SourcePosition(
         long watermark,
         int generation,
         @Nullable Long finalWatermark,
-        boolean isRemoved) {
+        boolean isRemoved,
+        List<DeferredWatermark> deferredWatermarks) {
+    /** JSON omits {@code deferredWatermarks}. */
+    public SourcePosition {
+        deferredWatermarks = Objects.requireNonNullElse(deferredWatermarks, List.of());
+    }
+
+    public SourcePosition(
+            String source,
+            int partition,
+            String identity,
+            long offset,
+            long watermark,
+            int generation,
+            @Nullable Long finalWatermark,
+            boolean isRemoved) {
+        this(source, partition, identity, offset, watermark, generation, finalWatermark, isRemoved, List.of());
+    }
+
     public SourcePosition(
             String source,
             int partition,
@@ -65,14 +84,43 @@ public record SourcePosition(
                 isRemoved);
     }
 
+    /** Returns this position after its logged records have been applied, except {@code skippedRecords}. */
+    public SourcePosition applyDeferredWatermarks(List<SkippedRecord> skippedRecords) {
+        if (deferredWatermarks.isEmpty()) {
+            return this;
+        }
+        long newWatermark = deferredWatermarks.stream()
+                .filter(deferred -> !deferred.isSkipped(this, skippedRecords))
+                .mapToLong(DeferredWatermark::watermark)
+                .reduce(watermark, Math::max);
+        return new SourcePosition(
+                source, partition, identity, offset, newWatermark, generation, finalWatermark, isRemoved);
+    }
+
     public SourcePosition withIdentity(String newIdentity) {
         return new SourcePosition(
-                source, partition, newIdentity, offset, watermark, generation, finalWatermark, isRemoved);
+                source,
+                partition,
+                newIdentity,
+                offset,
+                watermark,
+                generation,
+                finalWatermark,
+                isRemoved,
+                deferredWatermarks);
     }
 
     public SourcePosition withRemoval(boolean isNowRemoved) {
         return new SourcePosition(
-                source, partition, identity, offset, watermark, generation, finalWatermark, isNowRemoved);
+                source,
+                partition,
+                identity,
+                offset,
+                watermark,
+                generation,
+                finalWatermark,
+                isNowRemoved,
+                deferredWatermarks);
     }
 
     /** Returns this ended position as one that is read further. Its generation may be that of records beyond the end, and is dropped. */

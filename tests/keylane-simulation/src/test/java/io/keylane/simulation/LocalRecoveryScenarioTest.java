@@ -247,6 +247,7 @@ class LocalRecoveryScenarioTest extends Scenario {
                 new int[0],
                 false,
                 null,
+                0,
                 0);
     }
 }

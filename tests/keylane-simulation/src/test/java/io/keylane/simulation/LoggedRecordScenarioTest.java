@@ -1,7 +1,6 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -39,12 +38,12 @@ import io.keylane.stateclient.lookup.LaneCheckpoint;
 import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.storage.runtime.StorageSettings;
-import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.edit.LoggedEffects;
 import io.keylane.transfer.editor.StateEditor;
 import io.keylane.transfer.editor.ToolReaders;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -450,9 +449,8 @@ class LoggedRecordScenarioTest {
                 .containsExactlyInAnyOrder("first", "before", "copy of before", "after", "copy of after");
     }
 
-    @KnownIssue("skips-2: a checkpoint commits the watermark of a record that it has only logged.")
     @Test
-    void failsToRemoveWatermarkOfSkippedRecord() {
+    void omitsWatermarkOfSkippedRecord() {
         cluster.input.appendRecord(0, new Event(key, 1000, "before"));
         cluster.input.appendRecord(0, new Event(key, 60_000, "poison"));
         cluster.simulation.runFor(Duration.ofSeconds(20));
@@ -460,11 +458,53 @@ class LoggedRecordScenarioTest {
         assertThat(skipLoggedRecord(2)).isCompleted();
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        long watermark =
-                cluster.getJobRecord().recoveryPoint().positions().get(0).getLastWatermark();
         assertThat(getOutput()).containsExactly("first", "before");
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(watermark).isEqualTo(999));
+        assertWatermark(999);
+    }
+
+    @Test
+    void omitsWatermarksOfSeveralSkippedRecords() {
+        Stream.of(70_000, 50_000, 60_000)
+                .forEach(time -> cluster.input.appendRecord(0, new Event(key, time, "poison")));
+        for (int offset = 1; offset <= 3; offset++) {
+            cluster.simulation.runFor(Duration.ofSeconds(20));
+            assertThat(skipLoggedRecord(offset)).isCompleted();
+        }
+        cluster.input.appendRecord(0, new Event(key, 2000, "after"));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(getOutput()).containsExactly("first", "after");
+        assertWatermark(1999);
+    }
+
+    @Test
+    void keepsWatermarkOfLoggedRecordThatIsAppliedAfterFailures() {
+        cluster.input.appendRecord(0, new Event(key, 60_000, "poison"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertWatermark(-1);
+
+        isPoisonFailing = false;
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+
+        assertWatermark(59_999);
+    }
+
+    @Test
+    void advancesWatermarkWhileAllRecordsAreLogged() {
+        for (int time = 1000; time <= 50_000; time += 1000) {
+            cluster.input.appendRecord(0, new Event(key, time, "remote"));
+            cluster.simulation.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isFalse();
+        assertThat(cluster.getJobRecord().recoveryPoint().positions().get(0).getLastWatermark())
+                .isGreaterThan(35_000);
+    }
+
+    private void assertWatermark(long expectedWatermark) {
+        var point = cluster.getJobRecord().recoveryPoint();
+        assertThat(point.positions().get(0).getLastWatermark()).isEqualTo(expectedWatermark);
+        assertThat(Arrays.stream(point.keyGroupWatermarks())).containsOnly(expectedWatermark);
     }
 
     private void logPoisonRecordWithCopy(SecondEffect effect) {

@@ -455,6 +455,7 @@ final class LostJobScenarioTest {
                 new int[0],
                 false,
                 null,
+                0,
                 0);
         cluster.simulation.getNetwork().deliverMessage("coordinator-0", "worker-0", directive);
     }

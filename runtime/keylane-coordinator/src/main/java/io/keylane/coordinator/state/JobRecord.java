@@ -17,6 +17,7 @@ import io.keylane.protocol.message.ControlMessage.Takeover;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -288,6 +289,21 @@ public record JobRecord(
                 && hasAttemptCompletedCheckpoint()
                 && recoveryPoint.replay() == null
                 && !hasDeclinedCheckpoint();
+    }
+
+    /** Returns the epoch through which all records are applied that the current attempt's worker {@code nodeName} has logged, or 0. */
+    public long computeAppliedEpoch(String nodeName) {
+        EpochVector vector = recoveryPoint.vector();
+        if (!hasAttemptCompletedCheckpoint() || vector == null) {
+            return hasAttemptCompletedCheckpoint() && !isReplaying()
+                    ? getCompleted().epoch()
+                    : 0;
+        }
+        return IntStream.range(0, attempt.workers().size())
+                .filter(index -> attempt.workers().get(index).endpoint().name().equals(nodeName))
+                .mapToLong(vector::getLowestCursor)
+                .min()
+                .orElse(0);
     }
 
     /** Returns whether the attempt has yet to commit logged records of an earlier one. */

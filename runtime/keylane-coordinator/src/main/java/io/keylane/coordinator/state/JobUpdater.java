@@ -121,7 +121,9 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     @Override
     public void handleCompleteCheckpoint(Change.CompleteCheckpoint completion) {
         storedCatalog = catalog;
-        recoveryPoint = recoveryPoint.advanceTo(completion, attempt, computeEpochOffset(completion));
+        recoveryPoint = recoveryPoint
+                .advanceTo(completion, attempt, computeEpochOffset(completion))
+                .applyDeferredWatermarks(job.skippedRecords());
         decidedEpoch = Math.max(decidedEpoch, completion.checkpoint().epoch());
         laneCommits = laneCommits == null ? null : laneCommits.advanceTo(completion);
         importSchemas = List.of();

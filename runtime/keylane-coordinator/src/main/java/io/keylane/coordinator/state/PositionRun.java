@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.protocol.DeferredWatermark;
 import io.keylane.protocol.SourcePosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * from its predecessor.
  *
  * @param finalWatermarks empty if no position has one, and otherwise {@link Long#MIN_VALUE} for those without
+ * @param deferredWatermarks empty if no position has one
  */
 public record PositionRun(
         String source,
@@ -20,7 +22,8 @@ public record PositionRun(
         long[] watermarkDeltas,
         int[] generations,
         long[] finalWatermarks,
-        boolean isRemoved) {
+        boolean isRemoved,
+        List<List<DeferredWatermark>> deferredWatermarks) {
 
     static List<PositionRun> packPositions(List<SourcePosition> positions) {
         return Runs.splitRuns(
@@ -41,7 +44,13 @@ public record PositionRun(
                                 .toArray()),
                         run.stream().mapToInt(SourcePosition::generation).toArray(),
                         packFinalWatermarks(run),
-                        run.get(0).isRemoved()))
+                        run.get(0).isRemoved(),
+                        run.stream().allMatch(position -> position.deferredWatermarks()
+                                        .isEmpty())
+                                ? List.of()
+                                : run.stream()
+                                        .map(SourcePosition::deferredWatermarks)
+                                        .toList()))
                 .toList();
     }
 
@@ -59,7 +68,8 @@ public record PositionRun(
                         watermarks[index],
                         run.generations[index],
                         run.findFinalWatermark(index),
-                        run.isRemoved));
+                        run.isRemoved,
+                        run.deferredWatermarks.isEmpty() ? List.of() : run.deferredWatermarks.get(index)));
             }
         }
         return positions;

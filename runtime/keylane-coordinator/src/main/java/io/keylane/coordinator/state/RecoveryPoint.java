@@ -11,6 +11,7 @@ import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.ShardCommits;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StreamPosition;
@@ -305,6 +306,21 @@ public record RecoveryPoint(
                 0,
                 "",
                 List.of());
+    }
+
+    /** Once no record is only logged, none can be skipped. So savepoints, exports and edits need not know of deferred watermarks. */
+    RecoveryPoint applyDeferredWatermarks(List<SkippedRecord> skippedRecords) {
+        if (findLoggedVector() != null
+                || positions.stream()
+                        .allMatch(position -> position.deferredWatermarks().isEmpty())) {
+            return this;
+        }
+        return withWatermarks(
+                positions.stream()
+                        .map(position -> position.applyDeferredWatermarks(skippedRecords))
+                        .toList(),
+                keyGroupWatermarks,
+                eventTime);
     }
 
     RecoveryPoint withoutSources(List<String> sources) {

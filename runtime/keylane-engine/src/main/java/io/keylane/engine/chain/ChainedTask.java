@@ -135,6 +135,11 @@ final class ChainedTask implements TaskInput {
     }
 
     @Override
+    public void releaseWatermarks(long appliedEpoch) {
+        callFragments(() -> fragments.forEach(fragment -> fragment.releaseWatermarks(appliedEpoch)));
+    }
+
+    @Override
     public void setPaused(boolean paused) {
         callFragments(() -> fragments.forEach(fragment -> fragment.setPaused(paused)));
     }

@@ -24,6 +24,7 @@ import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,9 @@ public final class SourceDriver {
 
     private final WatermarkAlignment watermarkAlignment = new WatermarkAlignment();
 
+    /** The tasks that get this one's records through the exchange log. */
+    private final BitSet loggedTasks = new BitSet();
+
     private Epoch epoch;
 
     private @Nullable CheckpointHolds holds;
@@ -101,6 +105,11 @@ public final class SourceDriver {
         this.outboxTarget = outboxTarget;
         this.clock = clock;
         this.counter = counter;
+        for (ControlMessage.AssignedWorker worker : assignment.workers()) {
+            if (assignment.isElastic() && Arrays.stream(worker.tasks()).noneMatch(task -> task == taskIndex)) {
+                Arrays.stream(worker.tasks()).forEach(loggedTasks::set);
+            }
+        }
     }
 
     @SuppressWarnings("unchecked") // The engine treats all records as objects.
@@ -267,8 +276,22 @@ public final class SourceDriver {
             countRecord(RecordOutcome.FUTURE_DATED);
         } else if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
             state.eventCount++;
-            getCurrentInput().raiseWatermark(state, eventTimeMillis - maxOutOfOrdernessMillis - 1);
+            getCurrentInput().addRecordWatermark(eventTimeMillis - maxOutOfOrdernessMillis - 1);
         }
+    }
+
+    /** Records that the current record goes to a key of {@code task}. */
+    public void observeEffect(int task) {
+        getCurrentInput().addRecordEffect(loggedTasks.get(task));
+    }
+
+    public void observeLocalEffect() {
+        observeEffect(taskIndex);
+    }
+
+    /** All receivers have committed the records that this task has logged through {@code appliedEpoch}. */
+    public void releaseWatermarks(long appliedEpoch) {
+        inputs.forEach(input -> input.releaseWatermarks(appliedEpoch));
     }
 
     /** Counts the record that a source is emitting. */
@@ -337,7 +360,9 @@ public final class SourceDriver {
                         state.offset,
                         state.getStoredWatermark(),
                         state.generation.getAsInt(),
-                        state.getFinalWatermark()))
+                        state.getFinalWatermark(),
+                        false,
+                        state.deferred.closeEpoch(epoch.getNumber(), state.watermark)))
                 .toList();
         epoch.setPositions(
                 Stream.concat(positions.stream(), unreadPositions.stream()).toList(),

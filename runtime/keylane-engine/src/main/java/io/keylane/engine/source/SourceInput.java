@@ -59,6 +59,11 @@ final class SourceInput implements SourceOutput<Object> {
     private final Runnable onSkippedRecord;
     private @Nullable SourcePartition currentPartition;
 
+    // Of the record that is being emitted.
+    private long recordWatermark = Long.MIN_VALUE;
+    private boolean hasLoggedEffect;
+    private boolean hasLocalEffect;
+
     SourceInput(
             Operation.Read<Object> operation,
             int flowIndex,
@@ -93,7 +98,39 @@ final class SourceInput implements SourceOutput<Object> {
         } catch (Throwable exception) {
             throw new OperatorException(operation.name(), getCurrentLocation(), exception);
         }
+        finishRecord(state);
         state.offset = offset + 1;
+    }
+
+    /** The watermark takes effect after the record, because it depends on where that goes. */
+    void addRecordWatermark(long watermark) {
+        recordWatermark = Math.max(recordWatermark, watermark);
+    }
+
+    void addRecordEffect(boolean isLogged) {
+        hasLoggedEffect |= isLogged;
+        hasLocalEffect |= !isLogged;
+    }
+
+    /** A skip refuses a record with a committed effect, so its watermark need not wait. */
+    private void finishRecord(SourcePartition state) {
+        if (recordWatermark > state.watermark) {
+            if (hasLoggedEffect && !hasLocalEffect) {
+                state.deferWatermark(recordWatermark);
+            } else {
+                raiseWatermark(state, recordWatermark);
+            }
+        }
+        recordWatermark = Long.MIN_VALUE;
+        hasLoggedEffect = false;
+        hasLocalEffect = false;
+    }
+
+    void releaseWatermarks(long appliedEpoch) {
+        for (SourcePartition state : partitions.values()) {
+            state.watermark = Math.max(state.watermark, state.deferred.releaseEpochs(appliedEpoch));
+            highestWatermark = Math.max(highestWatermark, state.watermark);
+        }
     }
 
     @Override
@@ -123,6 +160,7 @@ final class SourceInput implements SourceOutput<Object> {
             } catch (Throwable exception) {
                 throw new OperatorException(operation.name(), getCurrentLocation(), exception);
             }
+            finishRecord(selectPartition(partition));
         }
         advanceOffset(partition, offset + 1);
     }
@@ -166,7 +204,7 @@ final class SourceInput implements SourceOutput<Object> {
         raiseWatermark(selectPartition(partition), watermarkMillis);
     }
 
-    void raiseWatermark(SourcePartition state, long watermark) {
+    private void raiseWatermark(SourcePartition state, long watermark) {
         state.raiseWatermark(watermark);
         highestWatermark = Math.max(highestWatermark, state.watermark);
     }

@@ -33,6 +33,8 @@ final class SourcePartition {
     /** The end of the partition does not change it. */
     long watermark = Long.MIN_VALUE;
 
+    final DeferredWatermarks deferred = new DeferredWatermarks();
+
     /** The watermark that the next record with an event time will cause. No checkpoint stores it. */
     long previewWatermark = Long.MIN_VALUE;
 
@@ -61,6 +63,9 @@ final class SourcePartition {
         offset = start.offset();
         generation = start::generation;
         raiseWatermark(start.getLastWatermark());
+        start.deferredWatermarks().stream()
+                .filter(record -> !record.isSkipped(start, skippedRecords))
+                .forEach(record -> deferred.addRecord(record.offset(), record.watermark()));
         hasEnded = start.hasEnded();
     }
 
@@ -78,20 +83,32 @@ final class SourcePartition {
         }
     }
 
+    /** Like {@link #raiseWatermark}, for the record at {@code offset}, whose effects are all logged. */
+    void deferWatermark(long newWatermark) {
+        if (!isWatermarkHeld && !hasEnded) {
+            deferred.addRecord(offset, Math.min(newWatermark, WatermarkEncoding.MAX_MAGNITUDE));
+        }
+    }
+
+    /** The end of the input must know the highest watermark of any record, so it waits for the deferred ones. */
+    private boolean isFinished() {
+        return hasEnded && deferred.getHighestWatermark() <= watermark;
+    }
+
     /** Returns the watermark that a checkpoint stores. */
     long getStoredWatermark() {
-        return hasEnded ? Timer.END_OF_INPUT_MILLIS : watermark;
+        return isFinished() ? Timer.END_OF_INPUT_MILLIS : watermark;
     }
 
     /** See {@link SourcePosition#finalWatermark}. */
     @Nullable
     Long getFinalWatermark() {
-        return hasEnded && watermark != Long.MIN_VALUE ? watermark : null;
+        return isFinished() && watermark != Long.MIN_VALUE ? watermark : null;
     }
 
     long encodeWatermark() {
         if (hasEnded) {
-            return WatermarkEncoding.encodeEnded(watermark);
+            return isFinished() ? WatermarkEncoding.encodeEnded(watermark) : watermark;
         }
         return isIdle() || lacksEventTimes() ? WatermarkEncoding.encodeIdle(watermark) : getPermittedWatermark();
     }

@@ -2,7 +2,7 @@ package io.keylane.engine.source;
 
 import java.time.Duration;
 
-/** Pauses the partitions that are too far ahead of the job's watermark. The slowest never is. Thread ownership: the task's loop. */
+/** Pauses the partitions that are too far ahead of the job's watermark. The slowest is only while its own is deferred. Thread ownership: the task's loop. */
 final class WatermarkAlignment {
     /** Runs when a paused partition may be readable again. */
     Runnable onResume = () -> {};
@@ -11,8 +11,9 @@ final class WatermarkAlignment {
     private long resumingWatermark = Long.MAX_VALUE;
 
     boolean pausesPartition(SourcePartition partition, Duration maxDrift) {
-        long requiredWatermark =
-                WatermarkEncoding.encodeDelayed(partition.getPermittedWatermark(), maxDrift.toMillis());
+        long requiredWatermark = WatermarkEncoding.encodeDelayed(
+                Math.max(partition.getPermittedWatermark(), partition.deferred.getHighestWatermark()),
+                maxDrift.toMillis());
         if (requiredWatermark <= jobWatermark) {
             return false;
         }

@@ -88,6 +88,12 @@ public final class Task implements TaskInput, ExchangeReceiver {
     }
 
     @Override
+    public void releaseWatermarks(long appliedEpoch) {
+        parts.input.releaseWatermarks(appliedEpoch);
+        scheduleRound();
+    }
+
+    @Override
     public void receiveBarrier(long epoch) {
         parts.drainBudget.recordAlignment(parts.loop.getNanos());
         parts.input.getExchangeInput().addBarrier(() -> applyBarrier(epoch));

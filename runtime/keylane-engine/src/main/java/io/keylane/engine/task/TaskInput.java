@@ -21,6 +21,9 @@ public interface TaskInput {
     /** Passes, by source, the highest watermark of a partition at a completed checkpoint. */
     void raiseSourceWatermarks(Map<String, Long> watermarks);
 
+    /** All receivers have committed the records that the task has logged through {@code appliedEpoch}. */
+    void releaseWatermarks(long appliedEpoch);
+
     /** Pauses or resumes sources, timers and the return of input credit. Barriers and received records continue. */
     void setPaused(boolean isPaused);
 

@@ -52,6 +52,7 @@ final class Attempt {
     private final ApplyLimit applyLimit;
     private long triggeredEpoch;
     private long completedEpoch;
+    private long appliedEpoch;
     private long reportNumber;
 
     /** The last epoch that the tasks know to be committed, and may use as a read floor. */
@@ -211,6 +212,7 @@ final class Attempt {
         if (directive.completed().attempt() == getNumber()) {
             recordCommit(directive.getCommittedEpoch(workerIndex));
             getExchange(0).raiseCommittedEpochs(directive::getCommittedEpoch);
+            releaseWatermarks(directive.appliedEpoch());
         }
         if (!directive.sourceWatermarks().isEmpty()) {
             components.tasks.forEach(task -> task.raiseSourceWatermarks(directive.sourceWatermarks()));
@@ -220,6 +222,13 @@ final class Attempt {
             triggerEpochs(directive.triggeredEpoch());
         } else {
             clock.catchUpWith(directive.triggeredEpoch());
+        }
+    }
+
+    private void releaseWatermarks(long epoch) {
+        if (epoch > appliedEpoch && (assignment.isElastic() || assignment.replay() != null)) {
+            appliedEpoch = epoch;
+            components.tasks.forEach(task -> task.releaseWatermarks(epoch));
         }
     }
 

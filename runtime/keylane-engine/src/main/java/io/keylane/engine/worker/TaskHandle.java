@@ -114,6 +114,10 @@ final class TaskHandle {
         callTask(target -> target.raiseSourceWatermarks(watermarks), false);
     }
 
+    void releaseWatermarks(long appliedEpoch) {
+        callTask(target -> target.releaseWatermarks(appliedEpoch), false);
+    }
+
     void setPaused(boolean isPaused) {
         callTask(target -> target.setPaused(isPaused), false);
     }

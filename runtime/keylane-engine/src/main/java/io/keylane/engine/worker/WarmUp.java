@@ -103,6 +103,7 @@ final class WarmUp {
                 new int[0],
                 false,
                 null,
+                0,
                 0);
         attempt.applyDirective(directive, directive);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);

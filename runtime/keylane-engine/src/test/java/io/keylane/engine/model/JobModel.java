@@ -5,6 +5,7 @@ import static io.keylane.engine.model.PromiseViolation.Promise.P4;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.function.Timer;
+import io.keylane.protocol.DeferredWatermark;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.format.KeyGroups;
@@ -103,7 +104,7 @@ public final class JobModel {
             throw new PromiseViolation(P2, "positions=%s must have partitionCount=%d", positions, offsets.length);
         }
         positions.forEach(this::raiseHighestSourceWatermark);
-        positions.forEach(this::readInput);
+        positions.forEach(position -> readInput(position, isAligned));
         long inputWatermark = computeMaxInputWatermark();
         checkOutputs(outputs, inputWatermark);
         List<ShardState> shards = new ArrayList<>();
@@ -297,7 +298,7 @@ public final class JobModel {
         }
     }
 
-    private void readInput(SourcePosition position) {
+    private void readInput(SourcePosition position, boolean isAligned) {
         int partition = position.partition();
         if (position.offset() < offsets[partition]) {
             throw new PromiseViolation(P2, "%s is before the previous offset=%d", position, offsets[partition]);
@@ -310,7 +311,16 @@ public final class JobModel {
         if (position.hasEnded() && input.hasEnded(partition) && offsets[partition] == input.getEndOffset(partition)) {
             partitionWatermarks[partition] = Timer.END_OF_INPUT_MILLIS;
         }
-        if (position.watermark() != partitionWatermarks[partition]) {
+        for (DeferredWatermark deferred : position.deferredWatermarks()) {
+            if (isAligned
+                    || deferred.offset() >= position.offset()
+                    || input.findRecord(partition, deferred.offset())
+                            .filter(record -> computeWatermark(record) == deferred.watermark())
+                            .isEmpty()) {
+                throw new PromiseViolation(P4, "%s defers a watermark that no logged record has", position);
+            }
+        }
+        if (position.applyDeferredWatermarks(List.of()).watermark() != partitionWatermarks[partition]) {
             throw new PromiseViolation(P4, "%s must have watermark=%d", position, partitionWatermarks[partition]);
         }
     }

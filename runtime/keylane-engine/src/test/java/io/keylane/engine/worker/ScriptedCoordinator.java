@@ -136,6 +136,7 @@ final class ScriptedCoordinator implements MessageHandler {
                                 new int[0],
                                 permitsLaneCommits,
                                 schedule,
+                                0,
                                 0));
                 sendMessage(senderName, assignment);
             }

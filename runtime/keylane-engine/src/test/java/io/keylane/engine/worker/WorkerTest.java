@@ -227,6 +227,7 @@ class WorkerTest {
                         new int[0],
                         false,
                         null,
+                        0,
                         0));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
@@ -271,6 +272,7 @@ class WorkerTest {
                                 new int[0],
                                 false,
                                 null,
+                                0,
                                 0));
         coordinator.historyId = 7;
         coordinator.triggeredEpoch = 1;

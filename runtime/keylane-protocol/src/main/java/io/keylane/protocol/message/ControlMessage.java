@@ -559,6 +559,7 @@ public sealed interface ControlMessage extends Message {
      *     {@code completed} and {@code workerLeads} are then only the recorded part of the commits
      * @param schedule null while the leader triggers each epoch; taken from the same directive as {@code isStopping}
      * @param reportNumber a worker reports at once when this rises
+     * @param appliedEpoch all receivers have committed the records that this worker has logged through this epoch
      */
     record WorkerDirective(
             long term,
@@ -579,7 +580,8 @@ public sealed interface ControlMessage extends Message {
             int[] resumedFlows,
             boolean permitsLaneCommits,
             @Nullable LaneSchedule schedule,
-            long reportNumber)
+            long reportNumber,
+            long appliedEpoch)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);

@@ -119,7 +119,8 @@ public final class WorkerMessenger {
                         job == null ? new int[0] : job.listResumedFlows(),
                         job != null && job.permitsLaneCommits(),
                         progress.schedule(),
-                        progress.reportNumber()));
+                        progress.reportNumber(),
+                        job == null ? 0 : job.computeAppliedEpoch(session.getName())));
     }
 
     private static Map<String, Long> computeSourceWatermarks(JobRecord job) {
