@@ -26,4 +26,4 @@ The mark applies once, to a rolling state without `sources`, which only 0.4.0 ha
 Its data directory, which no import has created, stays complete. The two unit tests of the deleted bound are deleted.
 
 **Cost.** The marked states are incomplete for one longest window, also if no window has ever changed. In the script, the unchanged state had 774 incomplete results in the first attempt instead of 187.
-A savepoint or export that this release takes before the job's first checkpoint is marked too. [Upgrades](../../docs/operations/upgrades.md#from-040) has the step.
+A savepoint or export that this release takes before the job's first checkpoint is marked too. [The changelog](../../CHANGELOG.md#upgrade-from-040) has the step.
