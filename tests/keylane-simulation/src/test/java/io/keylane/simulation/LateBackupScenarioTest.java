@@ -174,8 +174,6 @@ final class LateBackupScenarioTest {
         }
 
         assertThat(requestRegistration("first", Duration.ofSeconds(10))).isFalse();
-        assertThatThrownBy(this::listSavepointPaths)
-                .hasMessageContainingAll(findNode(false), "must learn of the new ones");
 
         network.removeInterceptor(otherNodes);
         registerSavepoint("first");
@@ -202,6 +200,7 @@ final class LateBackupScenarioTest {
         List.of("storage-4", "storage-5", "storage-6").forEach(this::startStorageNode);
         cluster.simulation.runFor(Duration.ofSeconds(5));
         assertThat(requestRegistration("first", Duration.ofSeconds(5))).isFalse();
+        assertThatThrownBy(this::listSavepointPaths).hasMessageContainingAll("storage-3", "must learn of the new ones");
 
         for (String name : lostNames.subList(0, 3)) {
             cluster.runUntil(cluster.getLeader().decommissionNode(name, true)::isDone);

@@ -481,7 +481,8 @@ class LoggedRecordScenarioTest {
     void keepsWatermarkOfLoggedRecordThatIsAppliedAfterFailures() {
         cluster.input.appendRecord(0, new Event(key, 60_000, "poison"));
         cluster.simulation.runFor(Duration.ofSeconds(20));
-        assertWatermark(-1);
+        assertThat(cluster.getJobRecord().recoveryPoint().positions().get(0).getLastWatermark())
+                .isEqualTo(-1);
 
         isPoisonFailing = false;
         cluster.simulation.runFor(Duration.ofSeconds(60));
