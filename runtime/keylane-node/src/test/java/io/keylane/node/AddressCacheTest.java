@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AddressCacheTest {
     /** The JVM reads its cache settings once, so this needs a process of its own. */
+    @SuppressWarnings("AddressSelection") // Each name has one address.
     public static void main(String[] arguments) throws Exception {
         AddressCache.limitTimeToLive();
         Path hosts = Files.writeString(Path.of(arguments[0]), "127.0.0.2 moved");
