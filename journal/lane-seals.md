@@ -39,6 +39,9 @@ Three other parts took the job's common commit for the present:
 To withhold all acknowledgments until then would cost aligned jobs availability. The kind of the request's own epoch cannot decide either, because an acknowledgment covers all ancestors.
 So an unconfirmed node acknowledges a shard only if all its staged segments are `JOB_WIDE`.
 
+**A failure on real processes.** With one coordinator, a job stalled at its first `LANE` epoch. A coordinator reports its term only once a peer's entries or votes have verified it, which never happened without peers.
+The simulated log has no such guard. A single coordinator is now verified from its start, and `status` names a replica that waits for its confirmation.
+
 ## Verification
 
 The token alone leaves a gap: a new process is unverified until its second epoch, and each copied shard likewise. The confirmed fences also name the job's attempt.

@@ -108,7 +108,9 @@ public final class CoordinatorRole implements NodeRole {
         } else if (!log.isVerified()) {
             return "Coordinator '%s' has not caught up with the others".formatted(name);
         }
-        return log.hasPeerContact() ? null : "Coordinator '%s' hears no other coordinator".formatted(name);
+        return log.hasPeerContact() || log.getPeerNames().isEmpty()
+                ? null
+                : "Coordinator '%s' hears no other coordinator".formatted(name);
     }
 
     private static void updateJobMeters(Environment environment, Coordinator coordinator, JobMeters meters) {

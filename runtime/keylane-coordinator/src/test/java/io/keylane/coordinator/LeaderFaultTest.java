@@ -111,8 +111,8 @@ final class LeaderFaultTest {
         Coordinator staleLeader =
                 new Coordinator(cluster.simulation.startNode("stale"), CoordinatorSettings.DEFAULTS, recordingLog);
         staleLeader.start();
-        StorageJobReport ahead =
-                new StorageJobReport(1, 1, 1, cluster.getJob().getCompleted(), new int[0], new int[0], List.of(), null);
+        StorageJobReport ahead = new StorageJobReport(
+                1, 1, 1, cluster.getJob().getCompleted(), new int[0], new int[0], List.of(), null, false);
         staleLeader.handleMessage(
                 "storage-0",
                 new StorageReport(

@@ -97,7 +97,8 @@ final class ScriptedStorageNode implements MessageHandler {
                     laggingShards,
                     new int[0],
                     List.of(),
-                    null));
+                    null,
+                    false));
         });
         StorageReport report = new StorageReport(
                 environment.getEndpoint(),

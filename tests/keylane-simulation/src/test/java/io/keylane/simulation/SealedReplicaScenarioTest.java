@@ -2,7 +2,9 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.testing.SimulatedLog.Conditions;
+import io.keylane.protocol.message.SealMessage.TermResponse;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
@@ -90,6 +92,22 @@ class SealedReplicaScenarioTest extends Scenario {
         cluster.getLog().setConditions(reliable);
         cluster.getNetwork().healPartitions();
         cluster.waitUntilRecovered();
+    }
+
+    @Test
+    void namesReplicaThatNoMajorityAnswers() {
+        Runnable deliverTerms = holdMessages((receiverName, message) -> message instanceof TermResponse);
+        cluster.getStorageNodes().get(0).kill();
+        cluster.startHosts();
+        runWithInput(Duration.ofSeconds(2));
+        assertThat(getStatus().findings())
+                .map(Finding::description)
+                .anyMatch(message -> message.contains("'storage-0' has started"));
+
+        deliverTerms.run();
+        runWithInput(Duration.ofSeconds(1));
+
+        assertThat(getStatus().findings()).map(Finding::cause).containsExactly(Finding.Cause.HEALTHY);
     }
 
     @ParameterizedTest(name = "{0}")

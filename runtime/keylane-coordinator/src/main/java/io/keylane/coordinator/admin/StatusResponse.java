@@ -207,6 +207,7 @@ public record StatusResponse(
      * @param shardCount the job's shards on this node, as replica or learner
      * @param laggingShardCount the shards that it still has to repair
      * @param repairedBytes the bytes that its process has copied from peers
+     * @param awaitsFences whether it waits for a majority of the coordinators to confirm the leader
      */
     public record StorageNodeStatus(
             String name,
@@ -217,11 +218,15 @@ public record StatusResponse(
             int laggingShardCount,
             long repairedBytes,
             String diskFailure,
-            ScrubReport scrub) {
+            ScrubReport scrub,
+            boolean awaitsFences) {
         /** Returns why the node acknowledges nothing, or an empty string. */
         public String describeFailure() {
             if (!isAlive && !isUnknown) {
                 return "storage node '%s' is unreachable".formatted(name);
+            } else if (isAlive && awaitsFences) {
+                return "storage node '%s' has started, and acknowledges nothing until it reaches the leader and a majority of the coordinators"
+                        .formatted(name);
             }
             return diskFailure.isEmpty() ? "" : "storage node '%s' has a disk failure: %s".formatted(name, diskFailure);
         }

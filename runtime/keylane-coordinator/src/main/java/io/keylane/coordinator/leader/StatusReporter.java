@@ -23,6 +23,7 @@ import io.keylane.protocol.Measurements;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
+import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -322,7 +323,8 @@ final class StatusReporter {
                     node.laggingShards().size(),
                     report == null ? 0 : report.repairedBytes(),
                     report == null ? "" : report.diskFailure(),
-                    report == null ? ScrubReport.EMPTY : report.scrub()));
+                    report == null ? ScrubReport.EMPTY : report.scrub(),
+                    report != null && report.jobs().stream().anyMatch(StorageJobReport::awaitsFences)));
         }
         return statuses;
     }

@@ -49,6 +49,8 @@ final class RestartGuard {
 
     RestartGuard(List<String> peerNames) {
         this.peerNames = peerNames.stream().sorted().toList();
+        // Without peers, no vote or acknowledgment can have been forgotten.
+        this.isVerified = peerNames.isEmpty();
     }
 
     synchronized boolean isVerified() {

@@ -236,7 +236,7 @@ class DiagnosisTest {
     void namesSlowCommitWhileThreeStorageNodesAreDown() {
         storageNodes = Stream.of("storage-3", "storage-6", "storage-9")
                 .map(name -> new StatusResponse.StorageNodeStatus(
-                        name, "zone-0", false, false, 4, 4, 0, "", ScrubReport.EMPTY))
+                        name, "zone-0", false, false, 4, 4, 0, "", ScrubReport.EMPTY, false))
                 .toList();
         addPhases(CheckpointPhase.COMMIT, 900);
         addPhases(CheckpointPhase.COMMIT, 900);

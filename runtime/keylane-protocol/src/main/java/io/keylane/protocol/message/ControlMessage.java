@@ -596,6 +596,7 @@ public sealed interface ControlMessage extends Message {
      * @param laggingShards shards of its placement, as replica or learner, that cannot acknowledge new segments
      * @param missingShards those of them whose state at the last completed checkpoint the node does not have
      * @param leads null unless the node knows of a commit that only some shards have
+     * @param awaitsFences whether it withholds an answer until a majority of the coordinators confirms a leader
      */
     record StorageJobReport(
             int jobId,
@@ -605,7 +606,8 @@ public sealed interface ControlMessage extends Message {
             int[] laggingShards,
             int[] missingShards,
             List<ShardSize> largeShards,
-            @Nullable KnownLeads leads) {}
+            @Nullable KnownLeads leads,
+            boolean awaitsFences) {}
 
     /** The size of a replica's runs. Nodes report it from {@code MIN_BYTES} on. */
     record ShardSize(int shard, long byteCount) {

@@ -244,7 +244,8 @@ public final class JobControl {
                         .mapToInt(ShardReplica::getIndex)
                         .toArray(),
                 listLargeShards(),
-                findKnownLeads(highestApplied));
+                findKnownLeads(highestApplied),
+                job.getFences().isAwaited());
     }
 
     private List<ShardSize> listLargeShards() {

@@ -17,6 +17,7 @@ public final class ShardFences {
     private int[] minAttempts = {};
     private int highestMinAttempt;
     private boolean isConfirmed;
+    private boolean hasWithheldAnswer;
 
     public void raiseFence(int shard, int minAttempt) {
         if (shard >= minAttempts.length) {
@@ -40,6 +41,16 @@ public final class ShardFences {
         return isConfirmed;
     }
 
+    /** Returns {@link #isConfirmed}. If that is false, the caller withholds an answer. */
+    public boolean checkConfirmation() {
+        hasWithheldAnswer |= !isConfirmed;
+        return isConfirmed;
+    }
+
+    boolean isAwaited() {
+        return hasWithheldAnswer && !isConfirmed;
+    }
+
     boolean isFenced(int shard, int attempt) {
         return shard >= 0 && shard < minAttempts.length && attempt < minAttempts[shard];
     }
@@ -51,6 +62,8 @@ public final class ShardFences {
     /** An acknowledgment covers all ancestors, so the kind of its own epoch does not decide. */
     boolean permitsAcknowledgment(ShardReplica shard, int attempt) {
         return !isFenced(shard.getIndex(), attempt)
-                && (isConfirmed || shard.staged.stream().allMatch(segment -> segment.getKind() == EpochKind.JOB_WIDE));
+                && (isConfirmed
+                        || shard.staged.stream().allMatch(segment -> segment.getKind() == EpochKind.JOB_WIDE)
+                        || checkConfirmation());
     }
 }

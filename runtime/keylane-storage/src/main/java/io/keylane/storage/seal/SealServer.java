@@ -42,7 +42,7 @@ public final class SealServer {
     }
 
     public void handleRequest(String senderName, SealMessage message) {
-        if (!job.getFences().isConfirmed()) {
+        if (!job.getFences().checkConfirmation()) {
             return;
         } else if (message instanceof SealRequest request) {
             sealShards(senderName, request);
