@@ -15,7 +15,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | Formats and job API | [broadcast-state](broadcast-state.md), [codecs](codecs.md), [destinations](destinations.md), [record-serializers](record-serializers.md), [schema-evolution](schema-evolution.md), [value-fidelity](value-fidelity.md), [dead-letters](dead-letters.md), [job-harness](job-harness.md), [unsafe-defaults](unsafe-defaults.md) |
 | Tools | [command-line](command-line.md), [deployment-examples](deployment-examples.md), [object-savepoints](object-savepoints.md), [regional-recovery](regional-recovery.md), [run-savepoints](run-savepoints.md), [shared-exports](shared-exports.md), [state-editing](state-editing.md) |
 | Measurements | [baseline](baseline.md), [headline](headline.md), [latency](latency.md), [ablation](ablation.md), [scale](scale.md), [production-conditions](production-conditions.md), [library-costs](library-costs.md), [correctness-costs](correctness-costs.md), [costs-after-0.4](costs-after-0.4.md), [where-time-goes](where-time-goes.md), [where-time-goes-on-one-machine](where-time-goes-on-one-machine.md), [simulated-full-size](simulated-full-size.md) |
-| Tests and reviews | [simulation](simulation.md), [chaos](chaos.md), [power-loss](power-loss.md), [promise-check](promise-check.md), [promise-verdicts](promise-verdicts.md), [lookup-and-elastic-histories](lookup-and-elastic-histories.md), [release-check-0.4](release-check-0.4.md), [code-review](code-review.md), [design-review](design-review.md), [dependency-assumptions](dependency-assumptions.md) |
+| Tests and reviews | [simulation](simulation.md), [chaos](chaos.md), [power-loss](power-loss.md), [promise-check](promise-check.md), [promise-verdicts](promise-verdicts.md), [lookup-and-elastic-histories](lookup-and-elastic-histories.md), [release-check-0.4](release-check-0.4.md), [code-review](code-review.md), [design-review](design-review.md), [dependency-assumptions](dependency-assumptions.md), [regression-scripts](regression-scripts.md) |
 
 ## Commits that are not on main
 
