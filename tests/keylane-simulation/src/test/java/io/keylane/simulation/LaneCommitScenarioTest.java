@@ -144,6 +144,25 @@ class LaneCommitScenarioTest extends Scenario {
     }
 
     @Test
+    void publishesAdoptedEpochsWithoutNextAttempt() {
+        int attempt = getAttempt();
+        cluster.getNetwork()
+                .addInterceptor((senderName, receiverName, message) -> message instanceof StorageMessage.StageResponse
+                                || message instanceof ControlMessage.Assignment
+                                || (message instanceof ControlMessage.WorkerDirective directive
+                                        && directive.attempt() > attempt)
+                        ? null
+                        : message);
+        runWithInput(Duration.ofMillis(300));
+        assertThat(cluster.getChecker().getUnpublishedCount()).isPositive();
+
+        assertThatThrownBy(this::describeFinalOutput).hasMessageContaining("is recovering the last commits");
+        cluster.getSimulation().runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getChecker().getUnpublishedCount()).isZero();
+    }
+
+    @Test
     void findsCommitsThatFirstAnsweringReplicaLacks() {
         cutOffFromSegments("storage-0");
         commitWithoutRecord();
@@ -254,7 +273,7 @@ class LaneCommitScenarioTest extends Scenario {
     void describesOutputAsUnknownIfSealCannotFinish() {
         commitWithoutRecord();
         cluster.getStorageNodes().forEach(Host::kill);
-        assertThatThrownBy(() -> describeFinalOutput()).hasMessageContaining("is recovering the last commits");
+        assertThatThrownBy(this::describeFinalOutput).hasMessageContaining("is recovering the last commits");
 
         cluster.getSimulation().runFor(Duration.ofSeconds(6));
 

@@ -4,10 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointSummary;
-import io.keylane.coordinator.state.Change;
-import io.keylane.coordinator.state.Command;
-import io.keylane.coordinator.state.ImportNames;
-import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
@@ -51,17 +47,6 @@ class LocalRecoveryScenarioTest extends Scenario {
 
         assertThat(cluster.getJobRecord().attempt().listWorkersWithoutGuests()).hasSize(4);
         assertRecoveryWithoutRestart(2);
-    }
-
-    @Test
-    void commitsNoPartialCheckpointWhileImportMayReplaceJob() {
-        var creation = new Change.CreateJob("import", cluster.getJobRecord().placement());
-        cluster.getLog().commitEntry(new Command(ImportNames.toImportName(ProgramJob.NAME), 0, creation).toBytes());
-        runUntilNextCheckpoint();
-        long epochOffset = cluster.getJobRecord().recoveryPoint().epochOffset();
-        getWorker(0).setPaused(true);
-        runWithInput(Duration.ofMillis(300));
-        assertThat(cluster.getJobRecord().recoveryPoint().epochOffset()).isEqualTo(epochOffset);
     }
 
     @Test
@@ -185,11 +170,15 @@ class LocalRecoveryScenarioTest extends Scenario {
                 cluster.getJobRecord().attempt().workers().get(3).endpoint().name();
         var openCounts = new LongSummaryStatistics();
         cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
-            if (message instanceof WorkerDirective directive && receiverName.equals(hostName)) {
-                openCounts.accept(directive.triggeredEpoch() - directive.getCommittedEpoch(3));
+            if (message instanceof ControlMessage.GuestReport guest) {
+                openCounts.accept(
+                        guest.report().triggeredEpoch() - guest.report().committedEpoch());
             }
-            return message instanceof ControlMessage.GuestReport ? null : message;
+            return message;
         });
+        cluster.getWorkers().stream()
+                .filter(worker -> worker.getName().equals(hostName))
+                .forEach(host -> host.stallLoops("task-guest", Long.MAX_VALUE / 2));
         runWithInput(Duration.ofMillis(1800));
 
         assertThat(openCounts.getMax()).isEqualTo(2L * CoordinatorSettings.Checkpoints.DEFAULTS.maxInProgressCount());
@@ -237,7 +226,7 @@ class LocalRecoveryScenarioTest extends Scenario {
                 directive.isStopping(),
                 directive.historyId(),
                 directive.jobInstanceId(),
-                directive.triggeredEpoch(),
+                Long.MAX_VALUE,
                 directive.workerLeads(),
                 directive.isReplaying(),
                 directive.keepsTasks(),
@@ -245,9 +234,9 @@ class LocalRecoveryScenarioTest extends Scenario {
                 directive.sourceWatermarks(),
                 directive.permitsSecondPass(),
                 new int[0],
-                false,
-                null,
-                0,
-                0);
+                directive.permitsLaneCommits(),
+                directive.schedule(),
+                directive.reportNumber(),
+                directive.appliedEpoch());
     }
 }

@@ -1,4 +1,5 @@
 package io.keylane.coordinator.leader;
+import io.keylane.coordinator.state.Change.RecordIncident;
 
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
@@ -165,9 +166,14 @@ final class AttemptScheduler {
         }
         Attempt continuation = isStopRequested || findHandoverCause(job) != null
                 ? null
-                : lanes.planMove(job, tracker, rescaling.selectWorkers(job), restartCause != null);
+                : lanes.planMove(
+                        job,
+                        tracker,
+                        rescaling.selectWorkers(job),
+                        !exclusions.listIncidents(job).isEmpty());
         if (continuation != null) {
-            return new StartAttempt(continuation, job.catalog(), List.of(), exclusions.listUnrecordedIncidents(job));
+            return new StartAttempt(
+                    continuation, job.catalog(), List.of(), exclusions.listUnrecordedIncidents(job), true, false, true);
         }
         if (restartCause == null && !advanceHandover(job, tracker, cause)) {
             return null;
@@ -208,7 +214,7 @@ final class AttemptScheduler {
                 exclusions.listUnrecordedIncidents(job),
                 true,
                 isCommand,
-                started.isElastic() && started.lanes() == null);
+                started.isElastic());
     }
 
     /** Returns the record of a merge that has found its end or has run for another interval, or null. */

@@ -278,7 +278,7 @@ final class JobController {
             if (report.placementVersion() < job.placement().version()) {
                 messenger.sendPlacement(workerName, job);
             }
-            if (needsUpdate) {
+            if (recorder.collectAnswers(getTracker(job)) || needsUpdate) {
                 update();
             }
         }
@@ -730,7 +730,7 @@ final class JobController {
         return new WorkerMessenger.Progress(
                 session -> findTriggeredEpoch(job, session),
                 getTracker(job).getAlignedEpoch(),
-                isEnding(job) || !job.permitsCheckpoints() || isPinAwaitingRecovery(job),
+                isEnding(job) || !job.lifecycle().isActive() || isPinAwaitingRecovery(job),
                 recorder.findSchedule(),
                 recorder.getReportNumber());
     }

@@ -86,7 +86,8 @@ final class JobMonitors {
         JobRecord job = controller.findJob();
         if (job != null && job.laneCommits() != null && job.attempt().number() == report.attempt()) {
             getPhases(report.jobName())
-                    .addLaneEpochs(report, job.attempt().workers().size());
+                    .addLaneEpochs(
+                            report, job.attempt().listWorkersWithoutGuests().size());
         }
         getPhases(report.jobName()).handleReport(workerName, report, (timeline, phases) -> {
             JobMonitor monitor = getMonitor(report.jobName());

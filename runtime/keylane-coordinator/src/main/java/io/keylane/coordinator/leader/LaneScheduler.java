@@ -4,6 +4,7 @@ import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.WorkerExclusions;
 import io.keylane.coordinator.leader.membership.WorkerSession;
+import io.keylane.coordinator.leader.seal.RecordedLanes;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.RecoveryPoint;
@@ -80,6 +81,7 @@ final class LaneScheduler {
         Attempt attempt = job.attempt();
         // An aligned epoch admits uncommitted records, which a move would repeat.
         if (attempt.lanes() == null
+                || job.laneCommits() == null
                 || !job.lifecycle().isActive()
                 || !job.permitsPartialCheckpoint()
                 || job.recoveryPoint().vector() == null
@@ -102,7 +104,7 @@ final class LaneScheduler {
                         .findFirst()
                         .orElse(-1);
         WorkerSession host = index < 0 ? null : selectHost(job, index, sessions, isRecovery);
-        return host == null || !areRecordsRetained(job, index) ? null : createContinuation(job, tracker, index, host);
+        return host == null || !areRecordsRetained(job, index) ? null : createContinuation(job, index, host);
     }
 
     /** A sender retains only what it has sent from its current process. */
@@ -134,12 +136,8 @@ final class LaneScheduler {
                 .orElse(null);
     }
 
-    private static @Nullable Attempt createContinuation(
-            JobRecord job, CheckpointTracker tracker, int index, WorkerSession host) {
-        EpochAcknowledgment acknowledgment = tracker.findCommittedAcknowledgment(job, index);
-        if (acknowledgment == null) {
-            return null;
-        }
+    private static Attempt createContinuation(JobRecord job, int index, WorkerSession host) {
+        EpochAcknowledgment acknowledgment = RecordedLanes.rebuildAcknowledgment(job, index);
         Attempt attempt = job.attempt();
         RecoveryPoint point = job.recoveryPoint();
         List<AssignedWorker> workers = new ArrayList<>(attempt.workers());

@@ -151,13 +151,6 @@ public sealed interface Change {
             boolean isCommand,
             boolean hasLaneCommits)
             implements JobUpdate {
-        public StartAttempt(
-                Attempt attempt,
-                StateCatalog catalog,
-                List<StoredCheckpoint> declined,
-                List<StoredIncident> incidents) {
-            this(attempt, catalog, declined, incidents, true, false, false);
-        }
 
         @Override
         public boolean needsSeal() {

@@ -135,7 +135,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
 
     @Override
     public void handleStartSeal(Change.StartSeal start) {
-        laneCommits = Objects.requireNonNull(laneCommits).startSeal();
+        laneCommits = Objects.requireNonNull(laneCommits).withPhase(LaneCommitState.Phase.SEALING);
     }
 
     @Override
@@ -143,7 +143,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         if (finish.completion() != null) {
             handleCompleteCheckpoint(finish.completion());
         }
-        laneCommits = LaneCommitState.createSealed();
+        laneCommits = Objects.requireNonNull(laneCommits).withPhase(LaneCommitState.Phase.SEALED);
     }
 
     @Override

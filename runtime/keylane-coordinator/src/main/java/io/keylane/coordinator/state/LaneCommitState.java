@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The state of an attempt whose lanes commit by their storage quorum.
  *
- * @param recordCounts by lane, its share of the last checkpoint's counts. A seal needs those of a lane that has committed nothing since
+ * @param recordCounts by lane, its share of the last checkpoint's counts. A seal and a move continue them
  */
 public record LaneCommitState(Phase phase, List<List<RecordCount>> recordCounts) {
     static final LaneCommitState INITIAL = new LaneCommitState(Phase.STARTING, List.of());
@@ -27,11 +27,7 @@ public record LaneCommitState(Phase phase, List<List<RecordCount>> recordCounts)
         return completion.isReplayStep() ? this : new LaneCommitState(Phase.COMMITTING, completion.laneRecordCounts());
     }
 
-    static LaneCommitState createSealed() {
-        return new LaneCommitState(Phase.SEALED, List.of());
-    }
-
-    LaneCommitState startSeal() {
-        return new LaneCommitState(Phase.SEALING, recordCounts);
+    LaneCommitState withPhase(Phase newPhase) {
+        return new LaneCommitState(newPhase, recordCounts);
     }
 }

@@ -16,6 +16,7 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
@@ -53,6 +54,66 @@ final class ClusterStateTest {
         assertThat(List.of(command, competitor, new Command("job", 0, CREATION)))
                 .noneMatch(state::applyCommand);
         assertThat(state.toBytes()).isEqualTo(snapshot);
+    }
+
+    @Test
+    void refusesEachUseOfRecoveryPointUntilSealHasFinished() {
+        startLaneCommits();
+        List<Change> uses = List.of(
+                createStart(3),
+                new Change.StartEdit(1, List.of()),
+                new Change.AddPin(),
+                new Change.SkipRecord(new SkippedRecord("input", 0, 9, 0)),
+                new Change.HaltJob(new Lifecycle.BackingOff(FAILURE, 1), List.of(), List.of()));
+        assertThat(uses).noneMatch(this::applyChange);
+        assertThat(applyChange(new Change.FinishSeal(null))).isFalse();
+
+        assertThat(applyChange(new Change.StartSeal())).isTrue();
+        assertThat(uses).noneMatch(this::applyChange);
+        assertThat(applyChange(createCompletion(2, 2, 1, 0))).isFalse();
+        assertThat(getJob().computeShardFences()).containsExactly(3, 3);
+
+        assertThat(applyChange(new Change.FinishSeal(createCompletion(2, 5, 1, 0))))
+                .isTrue();
+        assertThat(applyChange(createCompletion(2, 6, 1, 0))).isFalse();
+        assertThat(state.getHistory("job").findLastCompleted().identifier()).isEqualTo("2-5");
+        assertThat(applyChange(createStart(3))).isTrue();
+        assertThat(getJob().computeShardFences()).isEmpty();
+    }
+
+    @Test
+    void refusesImportThatHasCheckedOnlyRecordedOutput() {
+        startLaneCommits();
+        String importName = ImportNames.toImportName("job");
+        state.applyCommand(new Command(importName, 0, CREATION));
+        var finish = new Command(
+                importName,
+                state.findJob(importName).revision(),
+                new Change.FinishImport(
+                        true,
+                        StateCatalog.EMPTY,
+                        List.of(),
+                        new long[2],
+                        null,
+                        Map.of(),
+                        0,
+                        getJob().getCompleted(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        null));
+
+        assertThat(state.applyCommand(finish)).isFalse();
+
+        applyChange(new Change.StartSeal());
+        applyChange(new Change.FinishSeal(null));
+        assertThat(state.applyCommand(finish)).isTrue();
+    }
+
+    private void startLaneCommits() {
+        applyChange(new StartAttempt(
+                createStart(2).attempt(), StateCatalog.EMPTY, List.of(), List.of(), true, false, true));
+        assertThat(applyChange(createCompletion(2, 1, 1, 0))).isTrue();
     }
 
     private void registerSavepoint(SavepointLocation location, boolean isRegistered) {
@@ -315,7 +376,7 @@ final class ClusterStateTest {
                 null,
                 null,
                 List.of());
-        return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
+        return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of(), true, false, false);
     }
 
     private static CompleteCheckpoint createCompletion(int attempt, long epoch, int placementVersion, long watermark) {

@@ -153,6 +153,13 @@ public final class EpochStager {
         awaitsRecords = isAwaiting;
     }
 
+    /** Reports the epochs through {@code epoch} as durable, because a seal has copied them to a quorum. */
+    public void adoptEpochs(long epoch) {
+        while (!undurableEpochs.isEmpty() && undurableEpochs.getFirst().getEpoch() <= epoch) {
+            undurableEpochs.removeFirst().onDurable().accept(currentPlacement.version());
+        }
+    }
+
     /** Releases the segments up to the completed {@code epoch}, even those that a third replica lacks. */
     public void completeCheckpoint(long epoch) {
         retainedEpochs.removeIf(stagedEpoch -> stagedEpoch.getEpoch() <= epoch);

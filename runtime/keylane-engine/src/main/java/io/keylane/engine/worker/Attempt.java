@@ -75,6 +75,9 @@ final class Attempt {
     /** Until a directive permits it, the replay sends nothing. */
     private boolean isReplayHeld = true;
 
+    /** Only Raft commits restaged epochs until the first checkpoint of their continuation, because no seal precedes that. */
+    private boolean isAwaitingContinuation;
+
     private boolean isStopping;
     private boolean isPaused;
     private boolean isClosed;
@@ -145,6 +148,7 @@ final class Attempt {
         EpochVector vector = Objects.requireNonNull(next.parentVector());
         CheckpointId parent = next.getStreamParent(workerIndex);
         next.workers().forEach(worker -> context.environment().getTransport().registerEndpoint(worker.endpoint()));
+        isAwaitingContinuation = true;
         components.lane.addContinuation(next.attempt(), parent.epoch());
         components.padding.close();
         recordCommit(parent.epoch());
@@ -210,6 +214,7 @@ final class Attempt {
         }
         updatePause();
         if (directive.completed().attempt() == getNumber()) {
+            isAwaitingContinuation = false;
             recordCommit(directive.getCommittedEpoch(workerIndex));
             getExchange(0).raiseCommittedEpochs(directive::getCommittedEpoch);
             releaseWatermarks(directive.appliedEpoch());
@@ -255,10 +260,11 @@ final class Attempt {
 
     /** Raft has committed {@code epoch}. A seal may have adopted epochs whose quorum the lane has not seen. */
     private void recordCommit(long epoch) {
+        components.stager.adoptEpochs(epoch);
         components.commits.recordJobWideCommit(epoch);
         applyLimit.raiseRecordedEpoch(epoch);
         components.collector.discardAcknowledgments(epoch);
-        completeEpochs(Math.min(epoch, components.collector.getNextEpoch() - 1));
+        completeEpochs(epoch);
         commitByQuorum();
         releaseEpochs();
     }
@@ -274,7 +280,7 @@ final class Attempt {
 
     private void commitByQuorum() {
         long epoch = components.commits.findCommittableEpoch(components.collector.getNextEpoch() - 1);
-        if (epoch > completedEpoch) {
+        if (epoch > completedEpoch && !isAwaitingContinuation) {
             components.stager.announceLaneCommit(epoch);
             getExchange(0).announceLaneCommit(epoch);
             completeEpochs(epoch);

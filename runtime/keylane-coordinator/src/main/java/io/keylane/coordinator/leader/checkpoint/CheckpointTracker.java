@@ -110,11 +110,6 @@ public final class CheckpointTracker {
         }
     }
 
-    /** Returns the acknowledgment that the last checkpoint has of one worker, or null if only an earlier leader has received it. */
-    public @Nullable EpochAcknowledgment findCommittedAcknowledgment(JobRecord job, int workerIndex) {
-        return workers.get(workerIndex).acknowledgments.get(job.getWorkerEpoch(workerIndex));
-    }
-
     public boolean areTakeoversComplete() {
         return workers.stream().allMatch(worker -> worker.isTakeoverComplete);
     }
