@@ -1,5 +1,4 @@
 package io.keylane.coordinator.leader;
-import io.keylane.coordinator.state.Change.RecordIncident;
 
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;

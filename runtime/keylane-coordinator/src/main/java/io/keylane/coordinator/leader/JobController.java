@@ -10,7 +10,6 @@ import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.checkpoint.CommittedOffsets;
 import io.keylane.coordinator.leader.checkpoint.IdleInput;
 import io.keylane.coordinator.leader.checkpoint.LaneRecorder;
-import io.keylane.coordinator.leader.checkpoint.PartialCommitTimer;
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.leader.checkpoint.StopRequests;
 import io.keylane.coordinator.leader.context.LeaderContext;
@@ -89,7 +88,7 @@ final class JobController {
     private final WorkerMessenger messenger;
     private final PlacementScheduler placements;
     private final LogLossDetector logLoss;
-    private final PartialCommitTimer partialCommits;
+
     private final LaneRecorder recorder;
     private final StopRequests stopRequests = new StopRequests();
     private final IdleInput idleInput = new IdleInput();
@@ -125,7 +124,7 @@ final class JobController {
         this.sealRequests = new SealRequests(context.clock);
         this.recorder = new LaneRecorder(context);
         this.intactNanos = context.clock.getNanos();
-        this.partialCommits = new PartialCommitTimer(context.environment.getMainLoop(), this::update);
+
         this.interval = new CheckpointInterval(context.settings.checkpoints());
         this.scheduledIntervalNanos = interval.getNanos();
         this.backups = new JobBackups(context, storage);
@@ -244,7 +243,6 @@ final class JobController {
             } else {
                 needsUpdate = getTracker(job).handleReport(workerIndex, report, job) || !session.isAdmitted;
                 needsUpdate |= recorder.collectAnswers(getTracker(job)) || recorder.isLookupRecordDue();
-                schedulePartialCommit(job);
                 if (report.placementVersion() < job.placement().version()) {
                     messenger.sendPlacement(workerName, job);
                 }
@@ -274,7 +272,6 @@ final class JobController {
                 && workerIndex >= 0
                 && report.attempt() == job.attempt().number()) {
             boolean needsUpdate = getTracker(job).handleReport(workerIndex, report, job);
-            schedulePartialCommit(job);
             if (report.placementVersion() < job.placement().version()) {
                 messenger.sendPlacement(workerName, job);
             }
@@ -294,8 +291,6 @@ final class JobController {
     /** Announces {@code change}, which has just been applied and has produced {@code job}. */
     void handleCommit(JobRecord job, Change change) {
         getTracker(job).handleCommit(job);
-        partialCommits.cancel();
-        schedulePartialCommit(job);
         CommitLogger.logCommit(job, change);
         if (change instanceof CreateJob) {
             workers.repeatAdmissions(job);
@@ -327,7 +322,6 @@ final class JobController {
         if (intervalAction != null) {
             intervalAction.cancel();
         }
-        partialCommits.cancel();
         skips.failRequests(cause);
         recorder.failRequests(cause);
         if (deletion != null) {
@@ -595,9 +589,7 @@ final class JobController {
 
     private @Nullable CompleteCheckpoint planCompletion(JobRecord job, CheckpointTracker checkpoints) {
         if (!job.permitsLaneCommits()) {
-            // An import detects new output of the job that it replaces by the completed checkpoint, which a partial one
-            // keeps.
-            return checkpoints.findCompletion(job, pins.hasRequest(), partialCommits.isDue() && !hasImport());
+            return checkpoints.findCompletion(job, pins.hasRequest(), false);
         }
         // A timeout must not decline an epoch that only lacks its record, and partial records must not postpone a
         // decline.
@@ -692,12 +684,6 @@ final class JobController {
                 || edits.hasEditor()
                 || isImportRequested.getAsBoolean()
                 || job.recoveryPoint().positions().stream().allMatch(SourcePosition::hasEnded);
-    }
-
-    private void schedulePartialCommit(JobRecord job) {
-        if (!job.permitsLaneCommits() && getTracker(job).hasWorkerAhead(job)) {
-            partialCommits.startUnlessRunning();
-        }
     }
 
     /** Answers the requests that wait for a checkpoint, when none will follow. */

@@ -151,13 +151,6 @@ public final class CheckpointTracker {
                 && !context.clock.hasElapsed(getTrigger(job.decidedEpoch() + 1).observedNanos(), MAX_BACKLOG_DELAY);
     }
 
-    /** Returns whether a partial checkpoint may be possible. */
-    public boolean hasWorkerAhead(JobRecord job) {
-        return job.permitsPartialCheckpoint()
-                && IntStream.range(0, workers.size())
-                        .anyMatch(index -> workers.get(index).acknowledgedEpoch > job.getWorkerEpoch(index));
-    }
-
     public long getOldestEpochInProgress() {
         return triggers.isEmpty() ? triggeredEpoch : triggers.firstKey();
     }
