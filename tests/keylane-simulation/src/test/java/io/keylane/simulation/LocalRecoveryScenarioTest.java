@@ -8,6 +8,7 @@ import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.SealMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
@@ -78,6 +79,14 @@ class LocalRecoveryScenarioTest extends Scenario {
 
     @Test
     void discardsUncommittedRecordsAndSegmentsOfLostWorker() {
+        // Its lane commits nothing more, and one replica has the segments of an epoch that the seal does not find.
+        cluster.getNetwork()
+                .addInterceptor((senderName, receiverName, message) -> (senderName.equals("worker-3")
+                                        && message instanceof StorageMessage.StageRequest
+                                        && !receiverName.equals("storage-0"))
+                                || (receiverName.equals("storage-0") && message instanceof SealMessage.SealRequest)
+                        ? null
+                        : message);
         withholdReportsOfLastWorker();
 
         assertRecoveryWithoutRestart(1);

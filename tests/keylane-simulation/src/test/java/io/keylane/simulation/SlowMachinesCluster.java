@@ -23,6 +23,7 @@ import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
+import io.keylane.simulation.check.CommittedInput;
 import io.keylane.simulation.fault.MachineStalls;
 import io.keylane.storage.StorageNode;
 import io.keylane.storage.latency.LatencyEnvironment;
@@ -56,6 +57,7 @@ final class SlowMachinesCluster {
     final List<MachineStalls> storageNodes = new ArrayList<>();
     private final int eventsPerSecond;
     private final SimulatedLog log;
+    private final CommittedInput committedInput = new CommittedInput();
     private final RandomGenerator random;
 
     /** Returns after the first checkpoint. Five tasks share one partition and two threads. */
@@ -77,6 +79,12 @@ final class SlowMachinesCluster {
         List<String> coordinatorNames =
                 CustomJobCluster.COORDINATORS.stream().map(NodeEndpoint::name).toList();
         log = new SimulatedLog(simulation, coordinatorNames);
+        simulation.getNetwork().addInterceptor(committedInput);
+        log.addCommitObserver(command -> {
+            if (command.jobName().equals(JOB_NAME)) {
+                committedInput.recordRevision(getJobRecord());
+            }
+        });
         var checkpoints = new CoordinatorSettings.Checkpoints(interval, Duration.ofSeconds(5), 8, false, mode);
         var settings = new CoordinatorSettings(
                 workerCount * tasksPerWorker, workerCount, 6, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
@@ -125,7 +133,7 @@ final class SlowMachinesCluster {
     /** Returns the time in which the input that no checkpoint covers has arrived. */
     long computeUncommittedMillis() {
         long eventCount = 0;
-        for (SourcePosition position : getJobRecord().recoveryPoint().positions()) {
+        for (SourcePosition position : committedInput.listPositions()) {
             eventCount += input.getEndOffset(position.partition()) - position.offset();
         }
         return 1000 * eventCount / eventsPerSecond;
@@ -133,7 +141,7 @@ final class SlowMachinesCluster {
 
     /** Likewise for the median partition. */
     long computeMedianUncommittedMillis() {
-        long[] eventCounts = getJobRecord().recoveryPoint().positions().stream()
+        long[] eventCounts = committedInput.listPositions().stream()
                 .mapToLong(position -> input.getEndOffset(position.partition()) - position.offset())
                 .sorted()
                 .toArray();

@@ -6,6 +6,7 @@ import io.keylane.coordinator.CheckpointMode;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.simulation.fault.MachineStalls;
 import java.time.Duration;
@@ -76,7 +77,8 @@ class SlowMachinesScenarioTest {
         delayMessages(
                 cluster,
                 Duration.ofMillis(750),
-                (receiverName, message) -> receiverName.equals("worker-00") && message instanceof WorkerDirective);
+                (receiverName, message) -> receiverName.equals("worker-00")
+                        && (message instanceof WorkerDirective || message instanceof StorageMessage.StageResponse));
         var uncommittedMillis = new LongSummaryStatistics();
 
         cluster.runWithInput(

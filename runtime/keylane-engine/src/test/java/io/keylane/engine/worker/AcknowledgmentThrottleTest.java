@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 final class AcknowledgmentThrottleTest {
     private final AcknowledgmentThrottle throttle = new AcknowledgmentThrottle();
+    private EpochKind kind = EpochKind.JOB_WIDE;
 
     @Test
     void repeatsSmallAcknowledgmentsInEachReport() {
@@ -32,19 +33,22 @@ final class AcknowledgmentThrottleTest {
         assertThat(selectEpochs(positionCount, 1, 2)).containsExactly(1L, 2L);
     }
 
+    @Test
+    void repeatsCommitsOfLaneInEachFifthReport() {
+        kind = EpochKind.LANE;
+
+        assertThat(selectEpochs(1, 1, 2)).containsExactly(1L, 2L);
+        assertThat(selectEpochs(1, 1, 2, 3)).containsExactly(3L);
+        assertThat(IntStream.range(0, 2))
+                .allMatch(index -> selectEpochs(1, 1, 2, 3).isEmpty());
+        assertThat(selectEpochs(1, 1, 2, 3)).containsExactly(1L, 2L, 3L);
+    }
+
     private List<Long> selectEpochs(int positionCount, long... epochs) {
         var positions = Collections.nCopies(positionCount, new SourcePosition("files", 0, "", 0, 0));
         List<EpochAcknowledgment> acknowledgments = LongStream.of(epochs)
                 .mapToObj(epoch -> new EpochAcknowledgment(
-                        epoch,
-                        1,
-                        positions,
-                        new long[0],
-                        EpochSummary.EMPTY,
-                        new int[0],
-                        new long[0],
-                        List.of(),
-                        EpochKind.JOB_WIDE))
+                        epoch, 1, positions, new long[0], EpochSummary.EMPTY, new int[0], new long[0], List.of(), kind))
                 .toList();
         return throttle.selectAcknowledgments(acknowledgments).stream()
                 .map(EpochAcknowledgment::epoch)

@@ -113,7 +113,7 @@ class LaneCommitTest {
         cluster.runFor(SETTLE_TIME);
 
         assertThat(getReport(0).triggeredEpoch()).isEqualTo(200);
-        assertThat(getReport(0).acknowledgments()).hasSize(200);
+        assertThat(coordinator.acknowledgments.get("worker-0")).hasSize(200);
     }
 
     @Test
@@ -210,10 +210,7 @@ class LaneCommitTest {
     }
 
     private EpochAcknowledgment findAcknowledgment(int workerIndex, long epoch) {
-        return getReport(workerIndex).acknowledgments().stream()
-                .filter(acknowledgment -> acknowledgment.epoch() == epoch)
-                .findFirst()
-                .orElseThrow();
+        return coordinator.acknowledgments.get("worker-" + workerIndex).get(epoch);
     }
 
     private void startSchedule(long epochLimit) {

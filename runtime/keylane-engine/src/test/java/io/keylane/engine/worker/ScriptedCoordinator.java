@@ -20,6 +20,10 @@ import java.util.stream.Stream;
 final class ScriptedCoordinator implements MessageHandler {
     final Map<String, ControlMessage.WorkerRegistration> registrations = new TreeMap<>();
     final Map<String, ControlMessage.WorkerReport> reports = new TreeMap<>();
+
+    /** By worker and epoch. Reports do not repeat each one. */
+    final Map<String, Map<Long, ControlMessage.EpochAcknowledgment>> acknowledgments = new TreeMap<>();
+
     ControlMessage.Assignment assignment;
     long triggeredEpoch;
     CheckpointId completed = CheckpointId.INITIAL;
@@ -97,9 +101,9 @@ final class ScriptedCoordinator implements MessageHandler {
     }
 
     void completeTriggeredEpoch() {
-        List<ControlMessage.EpochAcknowledgment> acknowledgments =
+        List<ControlMessage.EpochAcknowledgment> reported =
                 reports.get("worker-0").acknowledgments();
-        position = acknowledgments.get(acknowledgments.size() - 1).positions().get(0);
+        position = reported.get(reported.size() - 1).positions().get(0);
         completed = new CheckpointId(assignment.attempt(), triggeredEpoch);
     }
 
@@ -114,6 +118,9 @@ final class ScriptedCoordinator implements MessageHandler {
             position = position == null ? registration.startPositions().get(0) : position;
         } else if (message instanceof ControlMessage.WorkerReport report) {
             reports.put(senderName, report);
+            report.acknowledgments().forEach(next -> acknowledgments
+                    .computeIfAbsent(senderName, unused -> new TreeMap<>())
+                    .put(next.epoch(), next));
             if (assignment != null) {
                 sendMessage(
                         senderName,

@@ -40,7 +40,7 @@ final class LaneObserver {
 
     private JobRecord job;
 
-    LaneObserver(JobRecord job, StagingObserver staging, NavigableMap<Integer, Placement> placements) {
+    private LaneObserver(JobRecord job, StagingObserver staging, NavigableMap<Integer, Placement> placements) {
         this.job = job;
         this.staging = staging;
         this.placements = placements;
@@ -63,8 +63,21 @@ final class LaneObserver {
         return job.attempt().number();
     }
 
-    /** Must follow {@link #advanceCommits} at the previous revision. */
-    void recordRevision(JobRecord revision) {
+    /** Returns the observer for {@code revision}, or null if Raft has all its commits. {@code previous} is that of the last revision. */
+    static @Nullable LaneObserver followRevision(
+            @Nullable LaneObserver previous,
+            JobRecord revision,
+            StagingObserver staging,
+            NavigableMap<Integer, Placement> placements) {
+        if (previous != null) {
+            previous.recordRevision(revision);
+        }
+        return !revision.mayHaveUnrecordedCommits()
+                ? null
+                : previous == null ? new LaneObserver(revision, staging, placements) : previous;
+    }
+
+    private void recordRevision(JobRecord revision) {
         job = revision;
         for (int lane = 0; lane < committedEpochs.length; lane++) {
             long recordedEpoch = revision.recoveryPoint().getWorkerEpoch(lane);

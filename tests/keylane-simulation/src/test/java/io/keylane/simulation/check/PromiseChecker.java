@@ -151,12 +151,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                         && (isPartial || !revision.getCompleted().equals(completed))
                 ? 1
                 : 0;
-        if (lanes != null) {
-            lanes.recordRevision(revision);
-        }
-        lanes = !revision.mayHaveUnrecordedCommits()
-                ? null
-                : lanes == null ? new LaneObserver(revision, staging, placements) : lanes;
+        lanes = LaneObserver.followRevision(lanes, revision, staging, placements);
         job = revision;
 
         if (model == null && !revision.attempt().workers().isEmpty()) {
