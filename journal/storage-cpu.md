@@ -207,3 +207,17 @@ The comparison now probes filters without a stream or a copy of the key. That lo
 | Also one copy of key suffix and cell, and none of the previous key | 270, 286, 276 |
 
 Neither was kept: the unchanged apply path differed by 5 to 8% between those builds.
+
+## Lookups on the main loop
+
+A batch of keys cost two thread wake-ups, and its keys and results moved between cores. The main loop now reads cached state itself. A temporary switch changed that every 0.7 s in the running nodes,
+for 42 s at 80,000 events/s on a million cards, with 1,024 shards and TLS on six busy cores. The output was verified. In us per event for three nodes:
+
+| Threads | Lookups on readers | On the main loop |
+|---|---|---|
+| Main loop | 6.12 | 8.08 |
+| Readers | 3.11 | 0.19 |
+| All but the compilers | 15.42 | 14.28 |
+
+The risk is a blocked main loop. `InlineReadPolicy` hands the reads back for a second after any device read, or a batch of over 10 ms, and keeps them below a third of the loop's time.
+So an unnoticed eviction blocks the loop for one batch. Scans stay on the readers, because they may sort a memtable. State on the device gains nothing; that needs lookups that can be suspended.

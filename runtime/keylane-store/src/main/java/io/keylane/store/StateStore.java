@@ -110,6 +110,11 @@ public interface StateStore extends AutoCloseable {
         return false;
     }
 
+    /** Returns whether the data fits in the page cache, and {@link #getDeviceReadCount} shows the exceptions. Thread-safe. */
+    default boolean isStateCached() {
+        return false;
+    }
+
     /** Returns how many reads have reached the device since the store was opened. Thread-safe. */
     default long getDeviceReadCount() {
         return 0;

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileStoreDisk implements StoreDisk {
     public static final String DATA_FILE_NAME = "data";
+    public static final String MANIFEST_NAME = "manifest";
     /** Bounds the direct buffer that the JDK keeps for each thread. */
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
@@ -31,7 +32,7 @@ public final class FileStoreDisk implements StoreDisk {
     private static final int MIN_MANIFEST_GROWTH_BYTES = 8 << 10;
     private static final int MAX_READ_ATTEMPT_COUNT = 3;
     private static final long READ_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final List<String> MANIFEST_NAMES = List.of("manifest", "manifest.copy");
+    private static final List<String> MANIFEST_NAMES = List.of(MANIFEST_NAME, "manifest.copy");
 
     private final Path directory;
     private final Path dataPath;
@@ -71,6 +72,11 @@ public final class FileStoreDisk implements StoreDisk {
         if (batchedReads != null) {
             batchedReads.setCacheBypassed(isBypassed);
         }
+    }
+
+    @Override
+    public boolean countsDeviceReads() {
+        return batchedReads != null;
     }
 
     @Override

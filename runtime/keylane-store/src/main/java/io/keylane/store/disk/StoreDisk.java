@@ -22,6 +22,11 @@ public interface StoreDisk extends AutoCloseable {
         return 0;
     }
 
+    /** Returns whether {@link #readRanges} can tell the page cache from the device. */
+    default boolean countsDeviceReads() {
+        return false;
+    }
+
     /** Fills {@code target} as {@link #readData} does, but bypasses the page cache if the system can. */
     default void readFromDevice(long address, byte[] target) {
         readData(address, target, 0, target.length);
