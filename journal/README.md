@@ -10,7 +10,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | Checkpoints and coordinators | [lanes](lanes.md), [lane-seals](lane-seals.md), [lane-lookups](lane-lookups.md), [elastic-checkpoints](elastic-checkpoints.md), [local-recovery](local-recovery.md), [elastic-on-separate-machines](elastic-on-separate-machines.md), [elastic-by-default](elastic-by-default.md), [checkpoint-commit-cost](checkpoint-commit-cost.md), [coordinator-commands](coordinator-commands.md), [coordinator-durability](coordinator-durability.md), [coordinator-states](coordinator-states.md), [raft-transport](raft-transport.md), [five coordinators](five-coordinators.md), [fixed costs](fixed-costs.md), [rescaling](rescaling.md), [restarts-for-load](restarts-for-load.md), [partial-failures](partial-failures.md), [slow-worker-handovers](slow-worker-handovers.md), [diagnosis](diagnosis.md) |
 | Network | [channels](channels.md), [transport](transport.md), [tagged-fields](tagged-fields.md) |
 | Storage nodes | [segment-log](segment-log.md), [storage-client](storage-client.md), [storage-reads](storage-reads.md), [online-lookups](online-lookups.md), [storage-cpu](storage-cpu.md), [replica-repair](replica-repair.md), [run-repair](run-repair.md), [run-copies](run-copies.md), [scrub](scrub.md), [shard-placement](shard-placement.md), [maintenance](maintenance.md), [thirty-terabytes](thirty-terabytes.md) |
-| Store | [store](store.md), [store-memory](store-memory.md), [store-damage](store-damage.md), [large-state](large-state.md), [lost-replica](lost-replica.md) |
+| Store | [store](store.md), [store-memory](store-memory.md), [store-damage](store-damage.md), [large-state](large-state.md), [lost-replica](lost-replica.md), [shard-capacity](shard-capacity.md) |
 | Connectors | [kafka-connector](kafka-connector.md), [kafka-batches](kafka-batches.md), [topic-patterns-and-timestamps](topic-patterns-and-timestamps.md), [kafka-publishing](kafka-publishing.md), [publishing-edge-cases](publishing-edge-cases.md), [connector-measurements](connector-measurements.md), [output-publisher](output-publisher.md), [planned-additions](planned-additions.md), [file-connectors](file-connectors.md) |
 | Formats and job API | [broadcast-state](broadcast-state.md), [codecs](codecs.md), [destinations](destinations.md), [record-serializers](record-serializers.md), [schema-evolution](schema-evolution.md), [value-fidelity](value-fidelity.md), [dead-letters](dead-letters.md), [job-harness](job-harness.md), [unsafe-defaults](unsafe-defaults.md) |
 | Tools | [command-line](command-line.md), [deployment-examples](deployment-examples.md), [object-savepoints](object-savepoints.md), [regional-recovery](regional-recovery.md), [run-savepoints](run-savepoints.md), [shared-exports](shared-exports.md), [state-editing](state-editing.md) |

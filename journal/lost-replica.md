@@ -56,8 +56,9 @@ The same cluster, one run each. The p99 is that of the worst second; without a f
 | | One cap falls to 2,000 | Degraded after 1 s, without `Takeovers` | p99 3,784 ms. Threads that remembered an old fault of another replica did not leave the node. |
 | | | All | p99 806 ms, normal after 4 s |
 | | All caps fall to 6,000 for 15 s | Without `Takeovers` | 27,000 events/s at 5,600 to 6,200 reads/s, a queue of at most 92 ms, no refusal or retry. It fell to 21,000 while one node was degraded. The backlog was gone 7 s after the caps. |
+| | Kill, and after 5 s a start on an empty disk | All | p99 483 ms at the kill, and at most 280 ms during the rebuild of 3.3 GB in 48 s |
 
-The changes of the first four rows of the design were measured only together.
+The 87 million events of all these runs passed one sampled verification. The changes of the first four rows of the design were measured only together.
 
 **Limits.** A node that starts with a slow device has no peak rate, and throttles the job instead of becoming degraded. A node with 2 TB needs several seconds to load
 the first three planes of a sixth of its shards, so its takeover will exceed 500 ms; that was not measured.

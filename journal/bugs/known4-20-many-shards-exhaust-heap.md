@@ -14,8 +14,8 @@ The benchmark's rate was out of reach on three cores.
 
 **Cost.** Such a node rewrites its newest runs more often. Not measured.
 
-**Open.** A shard may still have 6 runs, and flushes do not wait for these merges. Nothing refuses a job whose shards exceed a node's memory: `failsToKeepRunDirectoriesOfAnyShardCountWithinCache`.
-A refusal at the node's start was rejected, because it would keep an existing node from its data, and its replacement from the cluster. It belongs in the coordinator's creation of a job, for which nodes would have to report their capacity. That was not built.
+**Open.** A shard may still have 6 runs, and flushes do not wait for these merges. A node can still get more shards than its memory holds: `failsToKeepRunDirectoriesOfAnyShardCountWithinCache`.
+A refusal at the node's start was rejected, because it would keep an existing node from its data, and its replacement from the cluster. The coordinator now [refuses such a job](../shard-capacity.md) at its creation, but not an import, a restore or a move.
 
 **Failed attempt.** With a lowest share of 2 runs instead of 6, the 3,000 shards of that test had 4.0 MB of metadata after each round instead of 19.7 MB. But each flush then rewrote its whole shard,
 which would stall a node with much state, and about four times the shards would still exceed the cache. The change was undone.

@@ -30,6 +30,10 @@ public record CoordinatorSettings(
         this(keyGroupCount, expectedWorkerCount, expectedStorageNodeCount, checkpoints, timeouts, Balancing.DEFAULTS);
     }
 
+    public boolean isKeyGroupCountAutomatic() {
+        return keyGroupCount == AUTOMATIC_KEY_GROUP_COUNT;
+    }
+
     /**
      * @param period the time that one load profile covers
      * @param periodCount the consecutive periods in which a task must be saturated, and a new layout better; with 0,

@@ -80,7 +80,8 @@ final class DuplicateStorageNodeTest {
                                     "",
                                     ScrubReport.EMPTY,
                                     List.of(),
-                                    DiskUsage.UNKNOWN));
+                                    DiskUsage.UNKNOWN,
+                                    0));
             cluster.runForMillis(100);
         }
     }

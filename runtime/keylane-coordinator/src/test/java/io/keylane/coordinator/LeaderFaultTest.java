@@ -124,7 +124,8 @@ final class LeaderFaultTest {
                         "",
                         ScrubReport.EMPTY,
                         List.of(),
-                        DiskUsage.UNKNOWN));
+                        DiskUsage.UNKNOWN,
+                        0));
         cluster.runUntil(() -> !proposals.isEmpty(), 1000);
 
         assertThat(proposals.get(0).change()).isInstanceOf(HaltJob.class);

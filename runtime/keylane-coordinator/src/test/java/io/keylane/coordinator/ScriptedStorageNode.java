@@ -29,6 +29,7 @@ final class ScriptedStorageNode implements MessageHandler {
     final Map<Integer, StorageJobDirective> directives = new TreeMap<>();
     int[] laggingShards = {};
     String diskFailure = "";
+    int maxShardCount;
     String zone = "";
     boolean reportsBackups;
     String purgeWaitReason = "";
@@ -109,7 +110,8 @@ final class ScriptedStorageNode implements MessageHandler {
                 diskFailure,
                 ScrubReport.EMPTY,
                 List.copyOf(backups.values()),
-                DiskUsage.UNKNOWN);
+                DiskUsage.UNKNOWN,
+                maxShardCount);
         reports.sendReport(report);
         environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::sendReports);
     }

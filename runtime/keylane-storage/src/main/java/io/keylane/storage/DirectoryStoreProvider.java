@@ -16,13 +16,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens the production store in {@code directory}. */
-record DirectoryStoreProvider(Path directory, StoreMemory memory, long hashSeed, MeterRegistry meters)
+record DirectoryStoreProvider(
+        Path directory, StoreMemory memory, int maxShardCount, long hashSeed, MeterRegistry meters)
         implements StoreProvider {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryStoreProvider.class);
 
     @Override
     public StateStore openStore() {
         return StateStores.open(directory, memory, hashSeed, meters);
+    }
+
+    @Override
+    public int getMaxShardCount() {
+        return maxShardCount;
     }
 
     /** The store reuses the free extents of its data file. */

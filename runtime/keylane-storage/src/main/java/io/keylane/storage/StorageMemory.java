@@ -3,7 +3,9 @@ package io.keylane.storage;
 import com.sun.management.OperatingSystemMXBean;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
+import io.keylane.protocol.KeyGroupCounts;
 import io.keylane.protocol.Placement;
+import io.keylane.store.StateStores;
 import io.keylane.store.StoreMemory;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
@@ -26,12 +28,15 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
     /** The collector's tables. */
     private static final int HEAP_BYTES_PER_NON_HEAP_BYTE = 32;
 
+    private static final int HEAP_BYTES_PER_REMEMBERED_SET_BYTE = 10;
+
     private static final long MIN_YOUNG_BYTES = 64 * MEBIBYTE;
     private static final long MAX_YOUNG_BYTES = 256 * MEBIBYTE;
     private static final long MIN_BUFFER_BYTES = 192 * MEBIBYTE;
     private static final long MAX_BUFFER_BYTES = 768 * MEBIBYTE;
     private static final long MIN_CACHE_BYTES = 16 * MEBIBYTE;
     private static final long MAX_CACHE_BYTES = 680 * MEBIBYTE;
+    private static final int SPARE_BYTES_PER_CACHE_BYTE = 10;
 
     /** With less, run directories displace the memtables, and the fixed cost of each flush stalls writes. */
     private static final long CACHE_BYTES_PER_SHARD = 128 << 10;
@@ -39,7 +44,8 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
     private static final long HEADROOM_BYTES_PER_SHARD = 192 << 10;
     private static final long REQUIRED_BYTES_PER_SHARD = 512 << 10;
 
-    private static final int DEFAULT_KEY_GROUP_COUNT = 1024;
+    /** The smallest {@code storage.cache} holds the run directories of this many shards several times. */
+    private static final int MIN_SHARD_CAPACITY = 128;
 
     /** A part of the buffers. It holds the memtables of about a second of writes, while they wait for a flush. */
     private static final long BURST_BYTES = 48 * MEBIBYTE;
@@ -50,15 +56,34 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
     /** The resident size of the smallest node under load, without any memtable, filter, index or cached entry. */
     public static final long EMPTY_NODE_BYTES = NON_HEAP_BYTES + MIN_YOUNG_BYTES + MIN_BUFFER_BYTES;
 
-    /** Uses the memory limit of this process. */
-    public StorageMemory(Configuration configuration) {
-        this(
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-                configuration.get(CommonSettings.KEY_GROUPS).orElse(DEFAULT_KEY_GROUP_COUNT)
-                        * Placement.REPLICA_COUNT
-                        / configuration.get(CommonSettings.EXPECTED_STORAGE_NODES),
-                configuration.get(StorageRole.CACHE),
+    /** Uses the memory limit of this process, and the stored shards or else those of a new job. */
+    public static StorageMemory create(Configuration configuration) {
+        long limitBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        Optional<Long> cacheBytes = configuration.get(StorageRole.CACHE);
+        int nodeCount = configuration.get(CommonSettings.EXPECTED_STORAGE_NODES);
+        int keyGroupCount = configuration
+                .get(CommonSettings.KEY_GROUPS)
+                .orElse(KeyGroupCounts.computePreferredCount(computeMaxShardCount(limitBytes, cacheBytes), nodeCount));
+        int storedCount = StateStores.countStoredShards(
+                configuration.get(CommonSettings.DATA_DIRECTORY).resolve(StorageRole.STORE_DIRECTORY_NAME));
+        return new StorageMemory(
+                limitBytes,
+                Math.max(storedCount, keyGroupCount * Placement.REPLICA_COUNT / nodeCount),
+                cacheBytes,
                 configuration.get(StorageRole.OFF_HEAP_CACHE));
+    }
+
+    /** Returns 0 if the operator has sized the cache, or if more memory would not enlarge it. */
+    int getMaxShardCount() {
+        return computeMaxShardCount(limitBytes, cacheBytes);
+    }
+
+    private static int computeMaxShardCount(long limitBytes, Optional<Long> cacheBytes) {
+        long spareBytes = limitBytes - EMPTY_NODE_BYTES;
+        return cacheBytes.isPresent() || spareBytes / SPARE_BYTES_PER_CACHE_BYTE >= MAX_CACHE_BYTES
+                ? 0
+                : (int) Math.max(MIN_SHARD_CAPACITY, spareBytes / REQUIRED_BYTES_PER_SHARD);
     }
 
     public long getYoungGenerationBytes() {
@@ -79,17 +104,24 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
 
     /** {@code heapBytes} differs from the sum of the generations if the operator has set it. */
     StoreMemory planStoreMemory(long heapBytes) {
-        long freeBytes = limitBytes - NON_HEAP_BYTES - heapBytes - heapBytes / HEAP_BYTES_PER_NON_HEAP_BYTE;
+        long freeBytes = limitBytes - NON_HEAP_BYTES - heapBytes - computeCollectorBytes(heapBytes);
         return new StoreMemory(
                 getCacheBytes(heapBytes),
                 offHeapBytes.orElse(Math.max(MIN_CACHE_BYTES, freeBytes / 10 * 9)),
                 BURST_BYTES);
     }
 
+    /** Remembered sets grow with the objects of a cache above the minimum. */
+    private static long computeCollectorBytes(long heapBytes) {
+        long minHeapBytes = MIN_YOUNG_BYTES + MIN_BUFFER_BYTES + MIN_CACHE_BYTES / 4 * 5;
+        return heapBytes / HEAP_BYTES_PER_NON_HEAP_BYTE
+                + Math.max(0, heapBytes - minHeapBytes) / HEAP_BYTES_PER_REMEMBERED_SET_BYTE;
+    }
+
     private long getCacheBytes(long heapBytes) {
         long maxBytes = Math.min(MAX_CACHE_BYTES, heapBytes / 2);
         long minBytes = Math.max(MIN_CACHE_BYTES, Math.min(shardCount * CACHE_BYTES_PER_SHARD, getSpareBytes() / 2));
-        return cacheBytes.orElse(Math.min(maxBytes, Math.max(minBytes, getSpareBytes() / 10)));
+        return cacheBytes.orElse(Math.min(maxBytes, Math.max(minBytes, getSpareBytes() / SPARE_BYTES_PER_CACHE_BYTE)));
     }
 
     /** Logs a warning if the automatic cache is too small for the expected shards. */

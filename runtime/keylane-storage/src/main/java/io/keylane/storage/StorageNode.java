@@ -382,7 +382,8 @@ public final class StorageNode implements MessageHandler {
                 service == null ? storeFailure : describeWriteFailure(service),
                 service == null ? ScrubReport.EMPTY : service.getScrubber().createReport(),
                 listBackupPositions(),
-                diskUsage);
+                diskUsage,
+                storeProvider.getMaxShardCount());
         reports.sendReport(report);
     }
 }

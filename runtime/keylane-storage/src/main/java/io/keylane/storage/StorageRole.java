@@ -93,6 +93,8 @@ public final class StorageRole implements NodeRole {
             "Whether one replica merges runs, and the others copy its files and compare them with their own entries; false saves that network traffic.",
             SettingParsers::parseBoolean);
 
+    static final String STORE_DIRECTORY_NAME = "store";
+
     private static final long STOP_TIMEOUT_SECONDS = 60;
 
     @Override
@@ -126,7 +128,7 @@ public final class StorageRole implements NodeRole {
         Configuration configuration = context.getConfiguration();
         EventLoop mainLoop = context.getEnvironment().getMainLoop();
         FileDisk disk = new FileDisk(context.getDataDirectory().resolve("log"));
-        StorageMemory memory = new StorageMemory(configuration);
+        StorageMemory memory = StorageMemory.create(configuration);
         memory.warnIfInsufficient();
         StorageSettings settings = createSettings(configuration, memory);
         Environment environment = configureLatency(context, settings);
@@ -171,8 +173,9 @@ public final class StorageRole implements NodeRole {
                 settings,
                 disk,
                 new DirectoryStoreProvider(
-                        context.getDataDirectory().resolve("store"),
+                        context.getDataDirectory().resolve(STORE_DIRECTORY_NAME),
                         memory.planStoreMemory(Runtime.getRuntime().maxMemory()),
+                        memory.getMaxShardCount(),
                         UUID.nameUUIDFromBytes(context.getClusterId().getBytes(StandardCharsets.UTF_8))
                                 .getLeastSignificantBits(),
                         context.getMeterRegistry()),

@@ -34,7 +34,7 @@ class DirectoryStoreProviderTest {
     private List<String> quarantineStore(long dataBytes) throws IOException {
         Path storeDirectory = directory.resolve("store");
         var provider = new DirectoryStoreProvider(
-                storeDirectory, new StoreMemory(4 << 20, 1 << 20), 1, new SimpleMeterRegistry());
+                storeDirectory, new StoreMemory(4 << 20, 1 << 20), 0, 1, new SimpleMeterRegistry());
         provider.openStore().close();
         try (var file = new RandomAccessFile(
                 storeDirectory.resolve(FileStoreDisk.DATA_FILE_NAME).toFile(), "rw")) {

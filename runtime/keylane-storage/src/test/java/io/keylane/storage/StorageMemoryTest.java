@@ -24,6 +24,18 @@ class StorageMemoryTest {
     }
 
     @Test
+    void limitsShardsOnlyWhileMoreMemoryWouldEnlargeAutomaticCache() {
+        Optional<Long> automatic = Optional.empty();
+
+        assertThat(new StorageMemory(845_000_000, 24, automatic, automatic).getMaxShardCount())
+                .isEqualTo(715);
+        assertThat(new StorageMemory(8L << 30, 24, automatic, automatic).getMaxShardCount())
+                .isZero();
+        assertThat(new StorageMemory(845_000_000, 24, Optional.of(1L << 27), automatic).getMaxShardCount())
+                .isZero();
+    }
+
+    @Test
     void movesMemoryToHeapForManyShards() {
         var memory = new StorageMemory(1L << 30, 1024, Optional.empty(), Optional.empty());
 

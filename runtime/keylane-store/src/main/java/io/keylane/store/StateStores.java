@@ -4,8 +4,10 @@ import io.keylane.store.disk.FileStoreDisk;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.disk.UnlinkedStoreDisk;
 import io.keylane.store.lsm.LsmStateStore;
+import io.keylane.store.lsm.core.Manifest;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Opens the production store. */
@@ -21,6 +23,18 @@ public final class StateStores {
      */
     public static StateStore open(Path directory, StoreMemory memory, long hashSeed, MeterRegistry meters) {
         return openStore(new FileStoreDisk(directory), memory, hashSeed, meters);
+    }
+
+    /** Changes nothing in {@code directory}. Returns 0 if it has no store, or one whose first manifest is unreadable. */
+    public static int countStoredShards(Path directory) {
+        try {
+            return Manifest.decode(Files.readAllBytes(directory.resolve(FileStoreDisk.MANIFEST_NAME)))
+                    .shards()
+                    .size();
+        } catch (IOException | RuntimeException unreadable) {
+            // Opening the store repairs or reports that.
+            return 0;
+        }
     }
 
     /** Creates a store whose data uses the file system of {@code directory}, and vanishes when it is closed or its process ends. */

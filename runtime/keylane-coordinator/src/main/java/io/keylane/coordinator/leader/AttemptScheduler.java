@@ -3,6 +3,7 @@ package io.keylane.coordinator.leader;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.membership.ShardCapacity;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.leader.membership.WorkerExclusions;
 import io.keylane.coordinator.leader.membership.WorkerRegistry;
@@ -94,9 +95,18 @@ final class AttemptScheduler {
             return null;
         }
         WorkerRegistration first = registrations.get(0);
+        ShardCapacity capacity = new ShardCapacity(context, storage);
+        int taskCount = first.taskCount() * Math.max(registrations.size(), context.settings.expectedWorkerCount());
         Placement placement = storage.planFirstPlacement(
-                workers.getKeyGroupCount(first, null), first.startPositions(), lastEmptyNanos);
+                capacity.chooseKeyGroupCount(first.startPositions(), taskCount),
+                first.startPositions(),
+                lastEmptyNanos);
         if (placement == null) {
+            return null;
+        }
+        String shortage = capacity.findShortage(placement);
+        if (shortage != null) {
+            workers.refuseAdmittedWorkers(shortage);
             return null;
         }
         RandomGenerator random = context.environment.createRandom();

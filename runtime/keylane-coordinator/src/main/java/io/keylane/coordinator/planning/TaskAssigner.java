@@ -1,5 +1,6 @@
 package io.keylane.coordinator.planning;
 
+import io.keylane.protocol.KeyGroupCounts;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.ArrayList;
@@ -19,19 +20,22 @@ import java.util.stream.IntStream;
  * same worker.
  */
 public final class TaskAssigner {
-    private static final int MIN_AUTOMATIC_KEY_GROUP_COUNT = 1024;
-
     /** More partitions are usually files, and each key group costs the storage nodes memory. */
-    private static final int MAX_ALIGNED_PARTITION_COUNT = 4096;
+    private static final int MAX_ALIGNMENT_FACTOR = 4;
 
     private TaskAssigner() {}
 
     /** Returns the smallest multiple of the first source's partition count that is at least 1,024, or 1,024 above 4,096 partitions. */
     public static int chooseKeyGroupCount(List<SourcePosition> positions) {
+        return alignKeyGroupCount(KeyGroupCounts.DEFAULT_COUNT, positions);
+    }
+
+    /** Rounds {@code minCount} up to a multiple of the first source's partition count, unless that has over four times as many. */
+    public static int alignKeyGroupCount(int minCount, List<SourcePosition> positions) {
         int partitionCount = countFirstSourcePartitions(positions);
-        return partitionCount > MAX_ALIGNED_PARTITION_COUNT
-                ? MIN_AUTOMATIC_KEY_GROUP_COUNT
-                : (MIN_AUTOMATIC_KEY_GROUP_COUNT + partitionCount - 1) / partitionCount * partitionCount;
+        return partitionCount > MAX_ALIGNMENT_FACTOR * minCount
+                ? minCount
+                : (minCount + partitionCount - 1) / partitionCount * partitionCount;
     }
 
     /** Returns the task of each key group. Requires {@code taskCount <= keyGroupCount}. */

@@ -70,8 +70,8 @@ public final class CommonSettings {
     public static final Setting<Optional<Integer>> KEY_GROUPS = new Setting<>(
             "job.key-groups",
             "auto",
-            "The key group count of a new job, which limits its task count. With auto, the smallest multiple of the"
-                    + " first source's partition count that is at least 1,024; above 4,096 partitions, 1,024.",
+            "The key group count of a new job, which limits its task count. With auto, about 1,024, or fewer"
+                    + " if the storage nodes have under 4 MiB per shard.",
             SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, Limits.MAX_KEY_GROUP_COUNT)));
 
     public static final Setting<Integer> EXPECTED_STORAGE_NODES = new Setting<>(

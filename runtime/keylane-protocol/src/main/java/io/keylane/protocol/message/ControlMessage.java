@@ -619,6 +619,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param repairedBytes the bytes that this process has copied from peers
      * @param diskFailure why the node acknowledges nothing; empty while its disk works
+     * @param maxShardCount the shards of all jobs for which the node has the memory, or 0 if it has no limit
      */
     record StorageReport(
             NodeEndpoint endpoint,
@@ -629,7 +630,8 @@ public sealed interface ControlMessage extends Message {
             String diskFailure,
             ScrubReport scrub,
             List<BackupMessage.BackupPosition> backups,
-            DiskUsage diskUsage)
+            DiskUsage diskUsage,
+            int maxShardCount)
             implements ControlMessage {
         /** Returns the cluster history of the node's data, or 0. The backup with the job id 0 has it as its revision. */
         public long findHistoryId() {

@@ -13,6 +13,11 @@ public interface StoreProvider {
         return DiskUsage.UNKNOWN;
     }
 
+    /** Returns the shards for which the store has the memory, or 0 if it has no limit. It does not block. */
+    default int getMaxShardCount() {
+        return 0;
+    }
+
     /** Removes the closed store, which cannot be opened, so that the next one is empty and has space to be rebuilt. */
     void quarantineStore() throws IOException;
 

@@ -28,7 +28,7 @@ final class ManyShardsTest {
         assertThat(measurePeakMetadataBytes(800, 19)).isLessThan(CACHE_BYTES);
     }
 
-    @KnownIssue("Each shard may have 6 runs, and no node refuses shards that its heap cannot hold.")
+    @KnownIssue("Each shard may have 6 runs, and imports, restores and moves ignore the size of a heap.")
     @Test
     void failsToKeepRunDirectoriesOfAnyShardCountWithinCache() {
         assertThat(measurePeakMetadataBytes(3000, 5)).isGreaterThan(CACHE_BYTES);

@@ -1,5 +1,6 @@
 package io.keylane.launcher.process;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.keylane.node.config.Configuration;
 import io.keylane.storage.StorageMemory;
@@ -13,11 +14,14 @@ final class JvmOptions {
     private static final long MEBIBYTE = 1 << 20;
     private static final int FIRST_JDK_WITH_UNSAFE_WARNING = 24;
     private static final int FIRST_JDK_WITHOUT_REFINEMENT_ZONES = 20;
+    private static final int MAX_REFINED_SHARD_COUNT = 2048;
     private static final int MAX_COLLECTOR_THREAD_COUNT = 4;
     /** Eight local nodes then use at most a tenth of the memory for their young generations. */
     private static final int MEMORY_PER_YOUNG_GENERATION = 48;
 
     private static final long WORKER_YOUNG_MEBIBYTES = 1024;
+
+    private static final String TRIM_OPTION = "TrimNativeHeapInterval";
 
     private JvmOptions() {}
 
@@ -60,8 +64,12 @@ final class JvmOptions {
         }
         // An event loop is one long method call, which would stay interpreted for minutes (journal/fixed-costs.md).
         options.add("-XX:Tier3BackEdgeThreshold=4000");
+        if (node.role() == Role.STORAGE && isOptionSupported(TRIM_OPTION)) {
+            // The C library would keep about 30 MB that compilations and bursts have freed (journal/shard-capacity.md).
+            options.add("-XX:" + TRIM_OPTION + "=10000");
+        }
         if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(selectCollector(node.role()));
+            options.addAll(selectCollector(node));
         }
         if (userOptions.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
             options.addAll(selectHeap(node.role(), node.loadConfiguration(), localNodeCount));
@@ -70,7 +78,18 @@ final class JvmOptions {
         return options;
     }
 
-    private static List<String> selectCollector(Role role) {
+    /** Nodes run on the same JDK as this process. */
+    private static boolean isOptionSupported(String name) {
+        try {
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
+            return System.getProperty("os.name", "").equals("Linux");
+        } catch (IllegalArgumentException unknownOption) {
+            return false;
+        }
+    }
+
+    private static List<String> selectCollector(NodeConfiguration node) {
+        Role role = node.role();
         if (role == Role.COORDINATOR) {
             return List.of("-XX:+UseSerialGC");
         }
@@ -84,8 +103,11 @@ final class JvmOptions {
                 "-XX:MaxTenuringThreshold=1",
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:+UseTransparentHugePages"));
-        if (role == Role.WORKER && Runtime.version().feature() < FIRST_JDK_WITHOUT_REFINEMENT_ZONES) {
-            // Tasks keep writing to the same cards, so refining those between two pauses is wasted work.
+        boolean rewritesCards = role == Role.WORKER
+                || StorageMemory.create(node.loadConfiguration()).shardCount() > MAX_REFINED_SHARD_COUNT;
+        if (rewritesCards && Runtime.version().feature() < FIRST_JDK_WITHOUT_REFINEMENT_ZONES) {
+            // Tasks, and the epochs of many shards, keep writing to the same cards, so refining those between two
+            // pauses is wasted work.
             options.addAll(List.of("-XX:-G1UseAdaptiveConcRefinement", "-XX:G1ConcRefinementGreenZone=2048"));
         }
         return options;
@@ -97,7 +119,7 @@ final class JvmOptions {
             // With a fixed young generation, G1 keeps reusing the same
             // regions: the first access to a page can take longer than the rest of a pause.
             case STORAGE -> {
-                StorageMemory memory = new StorageMemory(configuration);
+                StorageMemory memory = StorageMemory.create(configuration);
                 List<String> options = new ArrayList<>(formatHeap(
                         memory.getOldGenerationBytes(), memory.getYoungGenerationBytes() / MEBIBYTE, localNodeCount));
                 // An array of half a region or more, such as a table of 1 MB, would be allocated in the old generation.

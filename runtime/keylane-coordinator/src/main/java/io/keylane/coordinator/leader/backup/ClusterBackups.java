@@ -67,7 +67,8 @@ public final class ClusterBackups {
                         + " this node on an empty one",
                 report.scrub(),
                 List.of(),
-                report.diskUsage());
+                report.diskUsage(),
+                report.maxShardCount());
     }
 
     void handleReport(StorageReport report) {

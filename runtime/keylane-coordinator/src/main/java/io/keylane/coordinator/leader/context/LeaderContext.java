@@ -77,9 +77,9 @@ public final class LeaderContext {
         barrier.sendMessage(job == null ? BackupBarrier.CLUSTER_ID : job.jobId(), nodeName, message);
     }
 
-    /** Returns the key group count of a new job that starts at {@code positions}. */
+    /** Returns the key group count of a new job that starts at {@code positions}, if the storage nodes have enough memory. */
     public int chooseKeyGroupCount(List<SourcePosition> positions) {
-        return settings.keyGroupCount() == CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT
+        return settings.isKeyGroupCountAutomatic()
                 ? TaskAssigner.chooseKeyGroupCount(positions)
                 : settings.keyGroupCount();
     }

@@ -3,6 +3,7 @@ package io.keylane.coordinator.leader.edit;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.FailureDetector;
+import io.keylane.coordinator.leader.membership.ShardCapacity;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.CommitEdit;
@@ -168,8 +169,9 @@ public final class EditScheduler {
         if (current == null || plan == null) {
             return null;
         }
-        int keyGroupCount =
-                plan.keyGroupCount() > 0 ? plan.keyGroupCount() : context.chooseKeyGroupCount(plan.positions());
+        int keyGroupCount = plan.keyGroupCount() > 0
+                ? plan.keyGroupCount()
+                : new ShardCapacity(context, storage).chooseKeyGroupCount(plan.positions(), 0);
         Placement placement = storage.planFirstPlacement(keyGroupCount, plan.positions(), current.arrivalNanos);
         return placement == null ? null : new CreateJob(plan.instanceId(), placement);
     }

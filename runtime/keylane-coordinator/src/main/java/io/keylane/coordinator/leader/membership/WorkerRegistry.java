@@ -242,7 +242,15 @@ public final class WorkerRegistry {
         updateAdmissions(job);
     }
 
-    public int getKeyGroupCount(WorkerRegistration registration, @Nullable JobRecord job) {
+    /** Refuses the workers of a job that cannot be created. */
+    public void refuseAdmittedWorkers(String reason) {
+        for (WorkerSession session : getAdmitted()) {
+            session.isAdmitted = false;
+            refuseWorker(session, reason);
+        }
+    }
+
+    private int getKeyGroupCount(WorkerRegistration registration, @Nullable JobRecord job) {
         return job != null
                 ? job.placement().getShardCount()
                 : context.chooseKeyGroupCount(registration.startPositions());
