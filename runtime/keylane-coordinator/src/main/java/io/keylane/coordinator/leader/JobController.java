@@ -242,7 +242,7 @@ final class JobController {
                 messenger.repeatAssignment(session, job);
             } else {
                 needsUpdate = getTracker(job).handleReport(workerIndex, report, job) || !session.isAdmitted;
-                needsUpdate |= recorder.collectAnswers(getTracker(job)) || recorder.isLookupRecordDue();
+                needsUpdate |= recorder.collectAnswers(getTracker(job)) || recorder.isLookupRecordDue() || recorder.hasCut();
                 if (report.placementVersion() < job.placement().version()) {
                     messenger.sendPlacement(workerName, job);
                 }
@@ -367,19 +367,18 @@ final class JobController {
         }
     }
 
-    /** Returns whether the lanes have just got a schedule. */
+    /** Returns whether the lanes have just got a schedule or a cut. */
     private boolean updateSchedule(JobRecord job) {
-        if (!job.permitsLaneCommits() || needsAlignedCheckpoint(job)) {
-            recorder.withdrawSchedule();
+        boolean canTryCut = recorder.updateCuts(job, getTracker(job), pins.hasRequest());
+        if (!job.permitsLaneCommits() || needsJobWideEpoch(job) || !canTryCut) {
+            recorder.withdrawSchedule(getTracker(job));
             return false;
         }
-        boolean isNew = recorder.findSchedule() == null;
-        recorder.updateSchedule(
+        return recorder.updateSchedule(
                 job,
                 getTracker(job),
                 interval.getNanos(),
                 lookupDeadlineNanos - context.environment.getMainLoop().getNanos() > 0);
-        return isNew;
     }
 
     /** The next update derives {@code change} again, from the result of the seal. */
@@ -651,7 +650,7 @@ final class JobController {
 
     private void triggerCheckpoint(JobRecord job) {
         if (getTracker(job).triggerIfDue(job, scheduledIntervalNanos, isEnding(job), pins.hasRequest())) {
-            if (job.attempt().isElastic() && needsAlignedCheckpoint(job)) {
+            if (job.attempt().isElastic() && (pins.hasRequest() || needsJobWideEpoch(job))) {
                 getTracker(job).alignTriggeredEpoch();
             }
             broadcastDirectives(job);
@@ -673,13 +672,12 @@ final class JobController {
         alignmentDeadlineNanos = context.environment.getMainLoop().getNanos() + duration.toNanos();
     }
 
-    /** Stops, handovers, pins, edits, imports, exact lookups and the end of the input need a checkpoint without logged records. An idle job gets one, so that a crash needs no replay. */
-    private boolean needsAlignedCheckpoint(JobRecord job) {
+    /** Stops, handovers, edits, imports, exact lookups and the end of the input need a checkpoint without logged records. An idle job gets one, so that a crash needs no replay. */
+    private boolean needsJobWideEpoch(JobRecord job) {
         return isEnding(job)
                 || idleInput.isIdle()
                 || (context.settings.checkpoints().mode() == CheckpointMode.AUTO
                         && getTracker(job).hasUniformBacklog(job))
-                || pins.hasRequest()
                 || alignmentDeadlineNanos - context.environment.getMainLoop().getNanos() > 0
                 || edits.hasEditor()
                 || isImportRequested.getAsBoolean()

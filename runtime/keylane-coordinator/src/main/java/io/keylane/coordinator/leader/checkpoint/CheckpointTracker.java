@@ -82,6 +82,7 @@ public final class CheckpointTracker {
     private final CoordinatorSettings.Checkpoints settings;
     private final int attempt;
     private final List<WorkerProgress> workers;
+    private final CutPlanner cuts;
     /** An epoch without an entry was learned together with the next entry. */
     private final NavigableMap<Long, Trigger> triggers = new TreeMap<>();
 
@@ -102,6 +103,7 @@ public final class CheckpointTracker {
         this.settings = context.settings.checkpoints();
         this.attempt = job.attempt().number();
         this.workers = job.attempt().workers().stream().map(WorkerProgress::new).toList();
+        this.cuts = new CutPlanner(context, workers);
         this.triggeredEpoch = job.decidedEpoch();
         this.lastTriggerNanos = loop.getNanos() - settings.interval().toNanos();
         if (job.attempt().isContinuation()) {
@@ -279,6 +281,16 @@ public final class CheckpointTracker {
         return mayLead ? job.recoveryPoint().getHighestCommit().epoch() : job.getAttemptEpoch();
     }
 
+    CutPlanner getCuts() {
+        return cuts;
+    }
+
+    /** Makes the lanes catch up with a new cut at once, if one is due. */
+    void startCut(long epochLimit, long intervalNanos) {
+        cuts.startCut(triggeredEpoch, epochLimit, intervalNanos);
+        advanceTriggeredEpoch(cuts.getCutEpoch());
+    }
+
     /** The lanes close their epochs again, so the last trigger no longer ends the attempt. */
     void cancelStop() {
         stopEpoch = -1;
@@ -302,7 +314,7 @@ public final class CheckpointTracker {
         }
         long epoch = getLowestAcknowledgedEpoch();
         List<EpochAcknowledgment> acknowledgments =
-                mayBePartial || epoch > job.decidedEpoch() ? EpochSelector.selectAcknowledgments(workers) : null;
+                mayBePartial || epoch > job.decidedEpoch() ? EpochSelector.selectAcknowledgments(workers, cuts.getCutEpoch() > 0 ? cuts.getCutEpoch() : Long.MAX_VALUE) : null;
         if (acknowledgments == null
                 || IntStream.range(0, workers.size())
                         .noneMatch(index -> acknowledgments.get(index).epoch() > job.getWorkerEpoch(index))) {
@@ -364,9 +376,12 @@ public final class CheckpointTracker {
         List<WorkerEpoch> workerEpochs =
                 acknowledgments.stream().map(EpochAcknowledgment::toWorkerEpoch).toList();
         long epoch = workerEpochs.stream().mapToLong(WorkerEpoch::epoch).min().orElseThrow();
+        // No lane has sent a record in its cut, so the cursors before it lack none.
+        boolean isCut = acknowledgments.stream()
+                .allMatch(acknowledgment -> acknowledgment.kind() == EpochKind.CUT && acknowledgment.epoch() == epoch);
         // Lanes may have committed a declined epoch. The history lists it under another identifier, which no pin can
         // name.
-        boolean isAligned = workerEpochs.stream().allMatch(WorkerEpoch::isAligned)
+        boolean isAligned = (isCut || workerEpochs.stream().allMatch(WorkerEpoch::isAligned))
                 && (epoch > job.decidedEpoch() || !job.mayHaveUnrecordedCommits());
         // Replicas pass a LANE epoch without waiting for a directive.
         boolean isPinnable = isAligned

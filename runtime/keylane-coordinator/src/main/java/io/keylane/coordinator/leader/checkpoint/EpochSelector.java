@@ -14,11 +14,11 @@ final class EpochSelector {
 
     /**
      * Returns one acknowledgment per worker, none of which has applied records of a later epoch than its sender's; or null. Aligned epochs
-     * have applied the same epoch of all senders, so for them this is the highest epoch that all workers have acknowledged.
+     * have applied the same epoch of all senders, so for them this is the highest epoch that all workers have acknowledged. None is after {@code maxEpoch}.
      */
-    static @Nullable List<EpochAcknowledgment> selectAcknowledgments(List<WorkerProgress> workers) {
+    static @Nullable List<EpochAcknowledgment> selectAcknowledgments(List<WorkerProgress> workers, long maxEpoch) {
         long[] epochs =
-                workers.stream().mapToLong(worker -> worker.acknowledgedEpoch).toArray();
+                workers.stream().mapToLong(worker -> Math.min(maxEpoch, worker.acknowledgedEpoch)).toArray();
         List<EpochAcknowledgment> selected = new ArrayList<>();
         while (selected.size() < epochs.length) {
             selected.clear();

@@ -64,25 +64,41 @@ public final class LaneRecorder {
     }
 
     /** The leader triggers the further epochs. */
-    public void withdrawSchedule() {
+    public void withdrawSchedule(CheckpointTracker tracker) {
         schedule = null;
+        tracker.getCuts().cancelCut();
     }
 
-    public void updateSchedule(JobRecord job, CheckpointTracker tracker, long intervalNanos, boolean hasLookups) {
+    /** Evaluates the pending cut, and returns whether a further one may give an aligned checkpoint. */
+    public boolean updateCuts(JobRecord job, CheckpointTracker tracker, boolean needsCut) {
+        tracker.getCuts().updateOutcome(job, needsCut);
+        return tracker.getCuts().canTryCut();
+    }
+
+    public boolean hasCut() {
+        return schedule != null && schedule.cutEpoch() > 0;
+    }
+
+    /** Returns whether the lanes need the schedule at once. */
+    public boolean updateSchedule(JobRecord job, CheckpointTracker tracker, long intervalNanos, boolean hasLookups) {
         long leadCount = Math.max(
                 2L * tracker.getMaxOpenCount(), Math.min(MAX_LEAD_EPOCH_COUNT, MAX_LEAD.toNanos() / intervalNanos));
         // A lane commits a limited number of epochs per round trip, so a slow one needs a longer interval to keep up.
         boolean hasSlowLane = tracker.getTriggeredEpoch() - job.getAttemptEpoch() > leadCount / 2;
         long minIntervalNanos =
                 Math.max(tracker.computeMinIntervalNanos(job), hasSlowLane ? CheckpointInterval.MAX_NANOS : 0);
+        tracker.startCut(job.getAttemptEpoch() + leadCount, intervalNanos);
+        CutPlanner cuts = tracker.getCuts();
+        boolean isUrgent = schedule == null || schedule.cutEpoch() != cuts.getCutEpoch();
         schedule = new LaneSchedule(
                 Math.max(intervalNanos, minIntervalNanos),
                 tracker.getMaxOpenCount(),
                 job.getAttemptEpoch() + leadCount,
-                0,
-                0,
+                cuts.getCutEpoch(),
+                cuts.getTimeoutNanos(),
                 hasLookups ? computeLookupIntervalNanos(job) : 0);
         tracker.cancelStop();
+        return isUrgent;
     }
 
     /** Lookups read recorded checkpoints, so a small job records more often for them. */
@@ -102,6 +118,7 @@ public final class LaneRecorder {
         List<WorkerProgress> lanes = tracker.getWorkers();
         return schedule == null
                 || hasRequest()
+                || tracker.getCuts().isAcknowledged()
                 || IntStream.range(0, lanes.size())
                         .anyMatch(index -> lanes.get(index).isAwaitingRecord(job.getWorkerEpoch(index)));
     }

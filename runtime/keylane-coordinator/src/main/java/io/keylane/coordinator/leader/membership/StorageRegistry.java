@@ -467,7 +467,7 @@ public final class StorageRegistry {
                 job.jobId(),
                 job.attempt().number(),
                 job.getCompleted(),
-                job.recoveryPoint().getDeletableEpoch(),
+                job.getDeletableEpoch(),
                 job.pins(),
                 job.recoveryPoint().getEventTime().getComparisonLimit(),
                 job.recoveryPoint().computeShardLeads(),
