@@ -3,17 +3,16 @@ package io.keylane.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.EpochKind;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.ExchangeMessage.Frame;
+import io.keylane.protocol.message.StorageMessage.SectionResponse;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.StateExport;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.storage.runtime.StorageSettings;
-import io.keylane.protocol.message.StorageMessage.SectionRequest;
-import io.keylane.protocol.message.StorageMessage.SectionResponse;
-import io.keylane.protocol.message.ControlMessage.WorkerReport;
-import io.keylane.protocol.testing.SimulatedNetwork;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
@@ -67,31 +66,33 @@ class CutScenarioTest extends Scenario {
         startLanes(true);
         CompletableFuture<StateExport> export = cluster.startExport();
         runWithInputUntil(() -> cutEpoch > 0);
-        Runnable release = holdMessages((receiver, message) -> message instanceof SectionRequest request
-                && request.positions().get(0).afterEpoch() == cutEpoch - 1);
-        SimulatedNetwork.Interceptor truncation = (sender, receiver, message) -> message instanceof SectionResponse response
-                ? new SectionResponse(
-                        response.client(),
-                        response.requestId(),
-                        response.status(),
-                        response.sections().stream().filter(section -> section.epoch() < cutEpoch).toList(),
-                        false)
-                : message;
+        SimulatedNetwork.Interceptor truncation =
+                (sender, receiver, message) -> message instanceof SectionResponse response
+                        ? new SectionResponse(
+                                response.client(),
+                                response.requestId(),
+                                response.status(),
+                                response.sections().stream()
+                                        .filter(section -> section.epoch() < cutEpoch)
+                                        .toList(),
+                                false)
+                        : message;
         cluster.getNetwork().addInterceptor(truncation);
-        Runnable releaseRecords = holdMessages((receiver, message) -> message instanceof WorkerReport report
-                && report.committedEpoch() > cutEpoch + 5);
+        // The record of the cut then shows that its output is published.
+        Runnable releaseReports = holdMessages((receiver, message) -> message instanceof WorkerReport);
+        runWithInput(Duration.ofMillis(400));
+        releaseReports.run();
         finishExport(export);
         runWithInput(Duration.ofMillis(800));
 
         cluster.getNetwork().removeInterceptor(truncation);
-        release.run();
-        releaseRecords.run();
 
         cluster.waitUntilCaughtUp();
     }
 
     private void startLanes(boolean pullsSections) {
-        ClusterConfiguration configuration = ClusterConfiguration.createDefault().withElasticCheckpoints();
+        ClusterConfiguration configuration =
+                ClusterConfiguration.createDefault().withElasticCheckpoints();
         configuration = pullsSections ? configuration.withPulledSections() : configuration;
         // Storage deletes each log record as soon as it may.
         StorageSettings storage = configuration.storage().withLog(new StorageSettings.Log(1, 1, 0));
@@ -101,7 +102,8 @@ class CutScenarioTest extends Scenario {
         cluster.getNetwork().addInterceptor((sender, receiver, message) -> {
             if (message instanceof StageRequest request) {
                 stagedKinds.add(request.kind());
- cutEpoch = request.kind() == EpochKind.CUT ? request.checkpoint().epoch() : cutEpoch;
+                cutEpoch =
+                        request.kind() == EpochKind.CUT ? request.checkpoint().epoch() : cutEpoch;
             }
             frameCount += message instanceof Frame ? 1 : 0;
             return message;

@@ -249,7 +249,9 @@ public record JobRecord(
     /** See {@link RecoveryPoint#getDeletableEpoch}. A cut is aligned before the lanes have read each other's empty sections of it. */
     public long getDeletableEpoch() {
         long epoch = recoveryPoint.getDeletableEpoch();
-        return mayHaveUnrecordedCommits() ? Math.min(epoch, Math.max(0, getCompleted().epoch() - 1)) : epoch;
+        return mayHaveUnrecordedCommits()
+                ? Math.min(epoch, Math.max(0, getCompleted().epoch() - 1))
+                : epoch;
     }
 
     /** Returns whether the seal of the attempt has started or finished. */

@@ -288,9 +288,8 @@ public final class Exchange implements ReplayTarget {
     public void announceLaneCommit(long epoch) {
         BitSet waitingPeers = notices.raiseCommittedEpoch(epoch);
         waitingPeers.clear(workerIndex);
-        if (pulls == null || pulls.isPushed(getOpenEpoch())) {
-            waitingPeers.stream().forEach(peerIndex -> flushInBatch(buffers.get(peerIndex)));
-        } else if (sectionReader != null && !waitingPeers.isEmpty()) {
+        waitingPeers.stream().filter(this::isPushingTo).forEach(peerIndex -> flushInBatch(buffers.get(peerIndex)));
+        if (sectionReader != null && !waitingPeers.stream().allMatch(this::isPushingTo)) {
             sectionReader.announceCommit(epoch);
         }
         raiseCommittedEpochs(index -> index == workerIndex ? epoch : 0);
@@ -359,6 +358,9 @@ public final class Exchange implements ReplayTarget {
         PeerStream stream = streamsByWorkerIndex.get(message.sender().workerIndex());
         if (stream != null) {
             var frame = (ExchangeMessage.Frame) message;
+            if (pulls != null && frame.needsGrants()) {
+                pulls.pushToPeer(message.sender().workerIndex(), getOpenEpoch());
+            }
             stream.handleFrame(frame);
             if (inbox != null) {
                 inbox.raiseCommittedEpoch(message.sender().workerIndex(), frame.committedEpoch());
@@ -410,6 +412,10 @@ public final class Exchange implements ReplayTarget {
                 () -> inbox == null ? 0 : inbox.getCommittedCursor(peerIndex),
                 notices,
                 element -> receiveFrame(peerIndex, element));
+    }
+
+    private boolean isPushingTo(int peerIndex) {
+        return pulls == null || pulls.getStream(peerIndex).isPushed(getOpenEpoch());
     }
 
     private long computeRemoteWaitNanos(int peerIndex, long nowNanos) {
@@ -465,7 +471,7 @@ public final class Exchange implements ReplayTarget {
         if (pulls == null || senderIndex == workerIndex) {
             receiveElement(senderIndex, element);
         } else {
-            pulls.getStream(senderIndex).receiveFrame(element);
+            pulls.receiveFrame(senderIndex, element);
         }
     }
 
@@ -489,6 +495,12 @@ public final class Exchange implements ReplayTarget {
             inbox.addElement(senderIndex, element);
         } else {
             deferred.add(element);
+        }
+    }
+
+    private void requestExhaustedGrants() {
+        if (pulls != null) {
+            credit.forEachExhaustedPeer(peerIndex -> pulls.requestGrants(peerIndex, getOpenEpoch()));
         }
     }
 
@@ -548,6 +560,7 @@ public final class Exchange implements ReplayTarget {
                 }
             }
             credit.adjustCredits();
+            requestExhaustedGrants();
             scheduleFlush();
         }
 
@@ -564,6 +577,7 @@ public final class Exchange implements ReplayTarget {
                 commitWait.recordBarrier(epoch);
             }
             onBarrier.run();
+            requestExhaustedGrants();
             flushBuffers(true);
             sentEpochBytes = 0;
             if (sections != null && inbox != null && !isClosed) {
@@ -573,8 +587,8 @@ public final class Exchange implements ReplayTarget {
                                 index, getStream(index).getReceivedFrameCount(), notices.hasRemoteOutput()));
             }
             if (pulls != null) {
-                pulls.recordBarrier(epoch);
-                if (!pulls.isPushed(epoch)) {
+                pulls.getWaits().recordBarrier(epoch);
+                if (!pulls.isPushedToAll(epoch)) {
                     // No task waits for another lane's barrier, so none is late.
                     streamsByWorkerIndex.keySet().forEach(peerIndex -> recordBarrier(peerIndex, epoch));
                 }

@@ -59,6 +59,7 @@ final class ExchangeCredit {
     private final long[] remoteWaitNanos;
 
     private long stallNanos;
+    private boolean hasCredit;
     private boolean isRetryScheduled;
     private boolean isClosed;
 
@@ -217,10 +218,23 @@ final class ExchangeCredit {
             remoteWaitNanos[index] = index == workerIndex ? 0 : remoteWait.getNanos(index, nowNanos);
         }
         updateUsableBuffers();
+        hasCredit = true;
         for (OutputCredits credits : creditsByFlow) {
-            if (!credits.adjustCredits() && !isRetryScheduled) {
-                isRetryScheduled = true;
-                loop.schedule(RETRY_NANOS, this::retryAdjustment);
+            hasCredit &= credits.adjustCredits();
+        }
+        if (!hasCredit && !isRetryScheduled) {
+            isRetryScheduled = true;
+            loop.schedule(RETRY_NANOS, this::retryAdjustment);
+        }
+    }
+
+    /** Visits the other workers with a task whose grant is exceeded, unless the last {@link #adjustCredits} has found credit. */
+    void forEachExhaustedPeer(IntConsumer action) {
+        for (int task = 0; !hasCredit && task < locations.getTaskCount(); task++) {
+            for (OutputCredits credits : creditsByFlow) {
+                if (credits.getFreeBytes(task) < 0 && locations.getWorkerIndex(task) != workerIndex) {
+                    action.accept(locations.getWorkerIndex(task));
+                }
             }
         }
     }

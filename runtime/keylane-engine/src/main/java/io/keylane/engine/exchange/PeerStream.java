@@ -29,6 +29,7 @@ final class PeerStream {
 
     private final ArrayDeque<ExchangeMessage.Frame> unconfirmedFrames = new ArrayDeque<>();
     private long sentFrameCount;
+    private long exhaustedEpoch;
     private long receivedFrameCount;
 
     PeerStream(
@@ -60,7 +61,8 @@ final class PeerStream {
                 peerIndex,
                 getCommittedCursor.getAsLong(),
                 notices.getCommittedEpoch(),
-                notices.hasRemoteOutput());
+                notices.hasRemoteOutput(),
+                element.epoch() <= exhaustedEpoch);
         if (retainsElements) {
             uncommittedElements.addLast(element);
         }
@@ -79,6 +81,11 @@ final class PeerStream {
         return uncommittedElements.stream()
                 .filter(element -> element.epoch() > cursor)
                 .toList();
+    }
+
+    /** Makes the frames through {@code epoch} ask for frames in return. */
+    void requestGrants(long epoch) {
+        exhaustedEpoch = epoch;
     }
 
     long getReceivedFrameCount() {

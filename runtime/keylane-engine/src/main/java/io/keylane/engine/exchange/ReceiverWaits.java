@@ -30,7 +30,8 @@ final class ReceiverWaits {
         this.loop = loop;
         startNanos = new long[workerCount];
         receiptNanos = new long[workerCount];
-        resetWaits();
+        Arrays.fill(startNanos, loop.getNanos());
+        Arrays.fill(receiptNanos, loop.getNanos());
     }
 
     /**
@@ -49,24 +50,26 @@ final class ReceiverWaits {
         }
     }
 
-    /** Frames carry the grants now. */
-    void resetWaits() {
-        Arrays.fill(startNanos, loop.getNanos());
-        Arrays.fill(receiptNanos, loop.getNanos());
+    /** The grants of a frame are current. */
+    void recordFrame(int peerIndex) {
+        updateWait(peerIndex, 0, loop.getNanos());
     }
 
     void recordReceipt(int peerIndex, ExchangeSection.Receipt receipt) {
         long nowNanos = loop.getNanos();
         Map.Entry<Long, Long> barrier =
                 barrierNanosByEpoch.floorEntry(hasBacklog ? receipt.receivedEpoch() : receipt.cursor());
-        long waitNanos = barrier == null ? MAX_WAIT_NANOS : nowNanos - barrier.getValue();
-        long formerNanos = getWaitNanos(peerIndex, receiptNanos[peerIndex]);
-        long decayedNanos = formerNanos - (nowNanos - receiptNanos[peerIndex]) / DECAY_DIVISOR;
-        startNanos[peerIndex] = nowNanos - Math.max(waitNanos, decayedNanos);
-        receiptNanos[peerIndex] = nowNanos;
+        updateWait(peerIndex, barrier == null ? MAX_WAIT_NANOS : nowNanos - barrier.getValue(), nowNanos);
     }
 
     long getWaitNanos(int peerIndex, long nowNanos) {
         return Math.min(MAX_WAIT_NANOS, nowNanos - startNanos[peerIndex]);
+    }
+
+    private void updateWait(int peerIndex, long waitNanos, long nowNanos) {
+        long formerNanos = getWaitNanos(peerIndex, receiptNanos[peerIndex]);
+        long decayedNanos = formerNanos - (nowNanos - receiptNanos[peerIndex]) / DECAY_DIVISOR;
+        startNanos[peerIndex] = nowNanos - Math.max(waitNanos, decayedNanos);
+        receiptNanos[peerIndex] = nowNanos;
     }
 }

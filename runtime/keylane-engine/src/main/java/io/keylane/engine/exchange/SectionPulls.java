@@ -12,13 +12,18 @@ import java.util.stream.IntStream;
 
 /**
  * The streams of a lane that gets its remote records from storage. A section also has the grants of its sender, so the lanes send each other no
- * frames, except around aligned epochs: those admit uncommitted records, which storage does not serve.
+ * frames, except:
+ *
+ * <ul>
+ *   <li>around aligned epochs, which admit uncommitted records;
+ *   <li>between two lanes of which one has exhausted a grant of the other. Grants double per round trip, which storage triples.
+ * </ul>
  *
  * <p>Thread ownership: the main loop.
  */
 final class SectionPulls implements SectionReader.Receiver {
-    /** The leader announces each aligned epoch only with its trigger. In a series of them, the frames must not stop in between. */
-    private static final int PUSHED_EPOCHS_AFTER_ALIGNMENT = 4;
+    /** Frames continue for this many epochs after their cause, so that they do not stop within a series of causes. */
+    private static final int TRAILING_EPOCH_COUNT = 4;
 
     private final int attempt;
     private final int workerIndex;
@@ -61,18 +66,26 @@ final class SectionPulls implements SectionReader.Receiver {
     }
 
     void alignEpochs(long epoch) {
-        streams.forEach(stream -> stream.pushThrough(epoch + PUSHED_EPOCHS_AFTER_ALIGNMENT));
+        streams.forEach(stream -> stream.pushThrough(epoch + TRAILING_EPOCH_COUNT));
     }
 
-    boolean isPushed(long epoch) {
+    /** The local sources have exhausted a grant of the peer in {@code openEpoch}. */
+    void requestGrants(int peerIndex, long openEpoch) {
+        getFrameStream.apply(peerIndex).requestGrants(openEpoch);
+        pushToPeer(peerIndex, openEpoch);
+    }
+
+    void pushToPeer(int peerIndex, long openEpoch) {
+        getStream(peerIndex).pushThrough(openEpoch + TRAILING_EPOCH_COUNT);
+    }
+
+    void receiveFrame(int senderIndex, StreamElement element) {
+        waits.recordFrame(senderIndex);
+        getStream(senderIndex).receiveFrame(element);
+    }
+
+    boolean isPushedToAll(long epoch) {
         return getStream(workerIndex).isPushed(epoch);
-    }
-
-    void recordBarrier(long epoch) {
-        waits.recordBarrier(epoch);
-        if (isPushed(epoch)) {
-            waits.resetWaits();
-        }
     }
 
     void recordCommit(long epoch) {

@@ -186,7 +186,7 @@ class WorkerTest {
         ExchangeMessage.Frame first = frames.get(0);
         var peer = new ExchangeMessage.Sender(first.sender().jobId(), 1, 1, 0);
         network.deliverMessage(
-                "worker-1", "worker-0", new ExchangeMessage.Frame(peer, 0, 0, first.element(), 0, 0, 0, false));
+                "worker-1", "worker-0", new ExchangeMessage.Frame(peer, 0, 0, first.element(), 0, 0, 0, false, false));
         cluster.runFor(SETTLE_TIME);
         assertThat(frames).hasSizeGreaterThan(1);
         network.healPartitions();

@@ -59,6 +59,7 @@ public sealed interface ExchangeMessage extends Message {
      * @param committedCursor the receiver's last epoch whose records the sender has committed; 0 if all epochs are aligned
      * @param committedEpoch the last epoch that the sender has committed by its own quorum, or 0
      * @param hasRemoteOutput whether records of other lanes produce output at the sender, which then waits for each commit of the receiver
+     * @param needsGrants whether the sender has exhausted a grant of the receiver, which then pushes frames although the lanes pull
      */
     record Frame(
             Sender sender,
@@ -68,6 +69,7 @@ public sealed interface ExchangeMessage extends Message {
             int receiverIndex,
             long committedCursor,
             long committedEpoch,
-            boolean hasRemoteOutput)
+            boolean hasRemoteOutput,
+            boolean needsGrants)
             implements ExchangeMessage {}
 }

@@ -133,9 +133,11 @@ final class FullSizeCluster {
     }
 
     private void startWorker(Machine machine, List<NodeEndpoint> coordinators, Configuration configuration) {
-        WorkerSettings settings = WorkerConfiguration.createWorkerSettings(configuration);
+        WorkerSettings configured = WorkerConfiguration.createWorkerSettings(configuration);
+        WorkerSettings settings =
+                configured.withExchange(configured.exchange().withMaxPushingLaneCount(options.maxPushingLaneCount));
         Supplier<PreparedJob> prepareJob = () -> PreparedJob.prepareJob(
-                new ScoringJob(payments, scores, machine, options.scale),
+                new ScoringJob(payments, scores, machine, options.scale, options.shufflesCards),
                 List.of(),
                 WorkerConfiguration.countExecutionUnits(configuration));
         var meters = new SimpleMeterRegistry();

@@ -1,5 +1,6 @@
 package io.keylane.simulation.fullsize;
 
+import io.keylane.engine.exchange.ExchangeSettings;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine;
@@ -46,6 +47,12 @@ final class FullSizeOptions {
             arity = "1",
             description = "Whether a publication blocks the next one until it is replicated, as in 0.5.0.")
     boolean awaitsReplication;
+
+    @Option(names = "--shuffle", description = "Scores each card on another worker than that of its partition.")
+    boolean shufflesCards;
+
+    @Option(names = "--pushing-lanes", description = "With more lanes, they pull their records from storage.")
+    int maxPushingLaneCount = ExchangeSettings.DEFAULT.maxPushingLaneCount();
 
     @Option(names = "--fetch-ms", description = "The time between two fetches of a partition.")
     int fetchMillis = 20;

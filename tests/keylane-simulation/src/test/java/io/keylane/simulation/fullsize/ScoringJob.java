@@ -16,7 +16,8 @@ import io.keylane.simulation.fullsize.ScoreTopic.Score;
 import java.util.List;
 
 /** Has the shape and the CPU time of the fraud job: a payment is scored by the owner of its partition, and shuffled by its merchant. */
-record ScoringJob(PaymentTopic payments, ScoreTopic scores, Machine machine, int scale) implements Job {
+record ScoringJob(PaymentTopic payments, ScoreTopic scores, Machine machine, int scale, boolean shufflesCards)
+        implements Job {
     static final String NAME = "scoring";
 
     private static final long PARSE_NANOS = 4000;
@@ -45,7 +46,10 @@ record ScoringJob(PaymentTopic payments, ScoreTopic scores, Machine machine, int
             return payment;
         });
         parsed.map(payment -> new Keyed(payment.card(), payment.partition(), payment.offset(), ""))
-                .keyBy(Keyed::key, Serializers.STRING, Serializers.forRecord(Keyed.class))
+                .keyBy(
+                        keyed -> shufflesCards ? keyed.key() + "#" : keyed.key(),
+                        Serializers.STRING,
+                        Serializers.forRecord(Keyed.class))
                 .process("cards", new Counter(machine, CARD_NANOS * scale))
                 .writeTo(new EncodingSink<>(scores, Score::write));
         parsed.map(payment -> new Keyed(payment.merchant(), payment.partition(), payment.offset(), padding))
@@ -63,7 +67,8 @@ record ScoringJob(PaymentTopic payments, ScoreTopic scores, Machine machine, int
         public Callback<Score> processRecord(String key, Keyed record, StateReader reader) {
             StateFuture<Long> count = reader.read(COUNT);
             return context -> {
-                machine.consumeCpuTime(key.equals(PaymentTopic.HOT_KEY) ? recordNanos / HOT_KEY_DIVISOR : recordNanos);
+                machine.consumeCpuTime(
+                        record.key().equals(PaymentTopic.HOT_KEY) ? recordNanos / HOT_KEY_DIVISOR : recordNanos);
                 long newCount = count.getOrDefault(0L) + 1;
                 context.put(COUNT, newCount);
                 context.emit(new Score(record.partition(), record.offset(), newCount));

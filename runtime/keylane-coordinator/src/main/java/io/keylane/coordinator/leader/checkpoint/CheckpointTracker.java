@@ -313,8 +313,10 @@ public final class CheckpointTracker {
             return null;
         }
         long epoch = getLowestAcknowledgedEpoch();
-        List<EpochAcknowledgment> acknowledgments =
-                mayBePartial || epoch > job.decidedEpoch() ? EpochSelector.selectAcknowledgments(workers, cuts.getCutEpoch() > 0 ? cuts.getCutEpoch() : Long.MAX_VALUE) : null;
+        List<EpochAcknowledgment> acknowledgments = mayBePartial || epoch > job.decidedEpoch()
+                ? EpochSelector.selectAcknowledgments(
+                        workers, cuts.getCutEpoch() > 0 ? cuts.getCutEpoch() : Long.MAX_VALUE)
+                : null;
         if (acknowledgments == null
                 || IntStream.range(0, workers.size())
                         .noneMatch(index -> acknowledgments.get(index).epoch() > job.getWorkerEpoch(index))) {

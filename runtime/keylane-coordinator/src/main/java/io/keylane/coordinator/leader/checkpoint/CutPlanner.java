@@ -61,7 +61,9 @@ final class CutPlanner {
         if (!isNeeded) {
             cutEpoch = 0;
             missedCount = 0;
-        } else if (cutEpoch > 0 && job.getCompleted().epoch() == cutEpoch && job.recoveryPoint().isAligned()) {
+        } else if (cutEpoch > 0
+                && job.getCompleted().epoch() == cutEpoch
+                && job.recoveryPoint().isAligned()) {
             cutEpoch = 0;
             missedCount = 0;
         } else if (cutEpoch > 0 && isMissed(job)) {

@@ -17,8 +17,9 @@ final class EpochSelector {
      * have applied the same epoch of all senders, so for them this is the highest epoch that all workers have acknowledged. None is after {@code maxEpoch}.
      */
     static @Nullable List<EpochAcknowledgment> selectAcknowledgments(List<WorkerProgress> workers, long maxEpoch) {
-        long[] epochs =
-                workers.stream().mapToLong(worker -> Math.min(maxEpoch, worker.acknowledgedEpoch)).toArray();
+        long[] epochs = workers.stream()
+                .mapToLong(worker -> Math.min(maxEpoch, worker.acknowledgedEpoch))
+                .toArray();
         List<EpochAcknowledgment> selected = new ArrayList<>();
         while (selected.size() < epochs.length) {
             selected.clear();
