@@ -147,7 +147,6 @@ public final class Exchange implements ReplayTarget {
         if (inbox != null
                 && locations.getWorkerCount() > settings.maxPushingLaneCount()
                 && assignment.lanes() == null) {
-            inbox.expectNoFrames();
             pulls = new SectionPulls(
                     loop,
                     assignment,

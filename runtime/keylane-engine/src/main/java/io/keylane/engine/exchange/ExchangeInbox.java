@@ -66,7 +66,7 @@ final class ExchangeInbox {
     /** The cut that the lane can still make, or 0. */
     private long cutEpoch;
 
-    private boolean awaitsCommittedFrames = true;
+    private int toleratedLag;
 
     /** Whether a committed epoch waits for the limit of a task. */
     private boolean isAtLimit;
@@ -111,9 +111,9 @@ final class ExchangeInbox {
         return new ExchangeSection.Receipt(frameCount, sender.receivedEpoch, sender.cursor, hasRemoteOutput);
     }
 
-    /** Lets an unaligned epoch close without the committed epochs that have not arrived, because the lane pulls them. */
-    void expectNoFrames() {
-        awaitsCommittedFrames = false;
+    /** Lets an unaligned epoch close although the last {@code epochCount} committed epochs of a sender have not arrived. */
+    void setToleratedLag(int epochCount) {
+        toleratedLag = epochCount;
     }
 
     /** Returns the sender's last epoch that is committed and has arrived whole. */
@@ -219,8 +219,8 @@ final class ExchangeInbox {
     }
 
     /**
-     * Returns the index of a worker whose barrier the open epoch needs, or -1. The frames of a committed epoch were sent long before, so
-     * waiting for them costs nothing, unless the link is broken. The delayed checkpoint then shows that to the coordinators.
+     * Returns the index of a worker whose barrier the open epoch needs, or -1. A committed epoch beyond the tolerated lag was sent long before, so
+     * waiting for it costs nothing, unless the path is broken. The delayed checkpoint then shows that to the coordinators.
      */
     int findAwaitedSender() {
         for (int index = 0; index < senders.size(); index++) {
@@ -244,7 +244,7 @@ final class ExchangeInbox {
         } else if (openEpoch == cutEpoch) {
             return senderIndex != workerIndex && sender.cursor < cutEpoch - 1;
         }
-        return awaitsCommittedFrames && sender.receivedEpoch < Math.min(openEpoch, sender.committedEpoch);
+        return sender.receivedEpoch < Math.min(openEpoch, sender.committedEpoch) - toleratedLag;
     }
 
     private void closeEpochs() {

@@ -25,6 +25,9 @@ final class SectionPulls implements SectionReader.Receiver {
     /** Frames continue for this many epochs after their cause, so that they do not stop within a series of causes. */
     private static final int TRAILING_EPOCH_COUNT = 4;
 
+    /** About 2 s. A lane that cannot read an older epoch closes none, so that the leader notices it. */
+    private static final int TOLERATED_LAG_EPOCH_COUNT = 64;
+
     private final int attempt;
     private final int workerIndex;
     private final ExchangeInbox inbox;
@@ -54,6 +57,7 @@ final class SectionPulls implements SectionReader.Receiver {
                         element -> receiver.accept(element, peerIndex)))
                 .toList();
         waits = new ReceiverWaits(loop, streams.size());
+        inbox.setToleratedLag(TOLERATED_LAG_EPOCH_COUNT);
         alignEpochs(assignment.parent().epoch() + 1);
     }
 
