@@ -242,7 +242,8 @@ final class JobController {
                 messenger.repeatAssignment(session, job);
             } else {
                 needsUpdate = getTracker(job).handleReport(workerIndex, report, job) || !session.isAdmitted;
-                needsUpdate |= recorder.collectAnswers(getTracker(job)) || recorder.isLookupRecordDue() || recorder.hasCut();
+                needsUpdate |=
+                        recorder.collectAnswers(getTracker(job)) || recorder.isLookupRecordDue() || recorder.hasCut();
                 if (report.placementVersion() < job.placement().version()) {
                     messenger.sendPlacement(workerName, job);
                 }
