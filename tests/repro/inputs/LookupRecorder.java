@@ -28,7 +28,11 @@ public final class LookupRecorder {
                 String operator = List.of("card", "avro", "protobuf").get(random.nextInt(3));
                 List<String> cards = random.ints(1 + random.nextInt(8), 0, keyCount).mapToObj(index -> "key-" + index).toList();
                 LookupQuery query = LookupQuery.forKeys(operator, cards.stream().map(card -> createKey(operator, card)).toList());
-                query = Boolean.getBoolean("acceptsAppliedOffsets") ? query.withAppliedOffsets() : query.withAllInput();
+                query = switch (System.getProperty("acceptsAppliedOffsets", "")) {
+                    case "true" -> query.withAppliedOffsets();
+                    case "false" -> query.withAllInput();
+                    default -> query;
+                };
                 Map<String, Object> line = new HashMap<>(Map.of("reader", reader, "operator", operator, "cards", cards));
                 List<KeyValues> earlier = cards.stream().map(card -> EARLIER_RESULTS.get(operator + card)).filter(Objects::nonNull).toList();
                 if (random.nextBoolean() && earlier.size() == cards.size() && earlier.stream().map(KeyValues::jobInstanceId).distinct().count() == 1) {

@@ -24,7 +24,7 @@ MAX_STALENESS_MILLIS = 1000
 def add_options(parser):
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--elastic", action="store_true")
-    parser.add_argument("--applied-offsets", action="store_true", help="the lookups accept them")
+    parser.add_argument("--applied-offsets", choices=["true", "false"], help="the lookups' accepts_applied_offsets")
     parser.add_argument("--seconds", type=int, default=200)
 
 
@@ -41,7 +41,7 @@ def compute_values(card, count):
 
 
 def parse_checkpoint(identifier):
-    return tuple(map(int, identifier.replace(".", "-").split("-")))
+    return tuple(map(int, identifier.partition("@")[0].replace(".", "-").split("-")))
 
 
 def check_history(lookups, input_rows, offsets_by_checkpoint):
@@ -66,9 +66,10 @@ def check_history(lookups, input_rows, offsets_by_checkpoint):
                 violations.append(("values", operator, result))
             if counts_by_version.setdefault((operator, card, result["jobInstanceId"], result["checkpoint"]), count) != count:
                 violations.append(("two states of one checkpoint", operator, result))
-            if offsets := offsets_by_checkpoint.get(result["checkpoint"]):
+            if offsets := offsets_by_checkpoint.get(result["checkpoint"].partition("@")[0]):
                 check_counts["offsets"] += 1
                 check_counts["applied_offsets"] += bool(result["appliedOffsets"])
+                check_counts["lane_checkpoints"] += "@" in result["checkpoint"]
                 offsets = offsets | {row["partition"]: row["offset"] for row in result["appliedOffsets"]}
                 if count != bisect.bisect_left(offsets_by_card[card], offsets[partitions[card]]):
                     violations.append(("offsets", operator, result))
@@ -156,7 +157,9 @@ def run_scenario(options, cleanup, directory):
     kafka.run_tool("stop-load")
     lookups = [json.loads(line) for line in history_file.read_text().split("\n")[:-1]]
     violations, check_counts = check_history(lookups, kafka.read_topic("input"), dict(offsets_by_checkpoint))
-    if check_counts["applied_offsets"] and not options.applied_offsets:
+    if options.applied_offsets is None and check_counts["lane_checkpoints"] != check_counts["applied_offsets"]:
+        violations.append(("lane_checkpoints", check_counts["lane_checkpoints"]))
+    if check_counts["applied_offsets"] and options.applied_offsets == "false":
         violations.append(("applied_offsets", check_counts["applied_offsets"]))
     if not violations and (check_counts["keys"] < 1000 or not check_counts["offsets"]):
         raise RunError(f"Too few checks: {check_counts}")
