@@ -34,5 +34,8 @@ Otherwise the lane's cursors must have reached the checkpoint's epochs, which th
 
 `LaneLookupScenarioTest` checks that only `LANE` epochs occur during lookups, and covers full caches with and without a leader. The simulation's reader now uses the default rule, and compares the offsets of each result with those of its minimum.
 
-That comparison failed in 5 of the first 40 seeds. After a decline, the history lists a record under the declined epoch, but notices still derived the identifier from the lowest committed one.
+On real processes, `tests/repro/inputs/random_lookup_faults.py --elastic --seconds 170` ran once, with 11 faults and `ff081974`. All 38,782 results were exact, of which 29,370 named a lane's checkpoint; 131 of 8,930 requests got 503.
+Latency and age were not measured.
+
+The simulation's comparison failed in 5 of the first 40 seeds. After a decline, the history lists a record under the declined epoch, but notices still derived the identifier from the lowest committed one.
 Different records thus had the same identifier, which also was not the listed one. Notices now carry the listed epoch, and a partial checkpoint gives no floor.

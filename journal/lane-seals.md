@@ -12,7 +12,8 @@ A shard waited for a directive behind each epoch, because any might be pinned. T
 | `JOB_WIDE` | Waits, for at most 1 s | Unchanged |
 | `LANE` | No wait | It is never pinned. |
 | `CUT` | No wait; a provisional snapshot | The snapshot stays until the directive's *common* commit covers it. The shard's own lead is not enough: the pin appears only when all lanes are recorded. |
-| Unknown, after a start or a copy | The segment's own kind decides | A missed pin costs one replica's scans, and a wait would cost all lanes 1 s. |
+| Unknown, after a start | Waits for the first directive | A pin's snapshot flushes the shard, so the stored position is often the pinned one. The first version did not wait, and lost the pin. |
+| Unknown, after a copy | The segment's own kind decides | A missed pin costs one replica's scans, and a wait would cost all lanes 1 s. |
 
 The kind must survive a repair and a replay, so it is in the log. Only batches of other kinds than `JOB_WIDE` have the new version 3, so an aligned job writes the same bytes as before.
 A lane's commit is not logged: the next request repeats it.
@@ -26,6 +27,13 @@ Three other parts took the job's common commit for the present:
 | Lag detection | It used a directive's leads only once that directive was 500 ms old and the newest. While one lane stood still, no gap in another became overdue. | `MissingCommits` samples the known commit of each shard that lacks one. |
 | Run boundaries and scrubs | They name an epoch just ahead of the last commit, which all replicas would have passed. Each replica would then flush and merge alone. | They start from the highest commit that a writer has announced. |
 | "Checkpoints have stopped" | A pause of the directives would give comparisons no lead, so no copy could be verified. | It is decided per shard. |
+
+Each report also listed all shards that were ahead of the last directive, which is now nearly each. It omits those that their lane has committed.
+
+## The tail copy
+
+It is an ordinary repair with a target that is no commit. A repair rotates its peers only after a failure, so half of the copies beside a dead replica waited for the timeout of 1 s.
+A lost zone causes both a seal and a dead replica of each shard. So a tail copy skips peers whose reports are overdue.
 
 ## Fences after a restart
 

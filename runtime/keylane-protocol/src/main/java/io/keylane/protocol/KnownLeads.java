@@ -6,7 +6,7 @@ import java.util.List;
  * The commits of single shards that a storage node has acted on, in a size that does not grow with the shards.
  *
  * @param common with {@code leadSum}, identifies the highest {@link ShardCommits} of a directive
- * @param laterCommits by shard, the applied checkpoints that this directive does not cover
+ * @param laterCommits by shard, the applied checkpoints that neither this directive nor a commit by their lane covers
  */
 public record KnownLeads(CheckpointId common, long leadSum, List<ShardCommit> laterCommits) {
     /** A checkpoint that one shard has committed. */

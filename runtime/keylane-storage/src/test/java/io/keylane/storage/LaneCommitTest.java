@@ -85,6 +85,30 @@ final class LaneCommitTest {
         assertThat(scanPin(3)).isNull();
     }
 
+    /** The pin's snapshot has flushed the shard, and the log names the commits of later epochs. */
+    @Test
+    void reopensPinOfStoredCutAfterRestart() {
+        stageCut(3);
+        pinEpoch(3);
+        cluster.disks.get("a").getStore().requestFlush();
+        lanes.stageLaneEpochs(REPLICAS, 0, 4, 8);
+        lanes.stageLaneEpochs(REPLICAS, 1, 4, 8);
+        lanes.recordEpoch(6);
+        lanes.stageLaneEpochs(REPLICAS, 0, 9, 9);
+
+        cluster.restartNode("a");
+        cluster.runFor(300);
+
+        assertThat(scanPin(3)).isEqualTo(Map.of("key", "1-3"));
+    }
+
+    @Test
+    void omitsCommitsOfLanesFromReports() {
+        lanes.stageLaneEpochs(REPLICAS, 0, 2, 12);
+
+        assertThat(cluster.reports.get("a").jobs().get(0).leads()).isNull();
+    }
+
     @Test
     void appliesRepairedEpochsWithoutDirective() {
         lanes.stageLaneEpochs(List.of("b", "c"), 0, 2, 30);
@@ -128,11 +152,15 @@ final class LaneCommitTest {
         assertThat(lanes.probe.readOutboxes("a", 0, 0, toCheckpoint(449))).hasSize(449);
     }
 
-    private void passCut(long epoch) {
+    private void stageCut(long epoch) {
         for (int shard = 0; shard < 2; shard++) {
             lanes.stageLaneEpochs(REPLICAS, shard, 2, epoch - 1);
             lanes.stageEpoch(REPLICAS, shard, epoch, EpochKind.CUT, epoch - 1);
         }
+    }
+
+    private void passCut(long epoch) {
+        stageCut(epoch);
         lanes.stageLaneEpochs(REPLICAS, 0, epoch + 1, epoch + 5);
     }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts when lane 0 has staged epoch 3 on all replicas, and announced the commit of epoch 2. */
@@ -91,6 +92,16 @@ final class SealTest {
         cluster.restartNode("a");
         cluster.runFor(300);
         assertThat(sealShard("a").tip()).isEqualTo(toCheckpoint(5));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b, c", "c, b"})
+    void copiesTailWithoutWaitingForAbsentPeer(String holderName, String absentName) {
+        lanes.stageEpoch(List.of(holderName), 0, 4, EpochKind.LANE, 2);
+        cluster.cutPower(absentName);
+        cluster.runFor(1000);
+
+        assertThat(copyTail("a", 4)).isNotNull();
     }
 
     @Test

@@ -136,6 +136,11 @@ final class LogClient {
             if (repair.isInLogTransfer || repair.isBackingOff) {
                 continue;
             }
+            if (shardsWithoutTail.get(shard.getIndex())) {
+                // A seal often follows the loss of a zone, and the whole job would wait for the timeout of that
+                // replica.
+                repair.selectLogPeer(peer -> peers.isPresent(shard, peer));
+            }
             if (repair.hasRemainingSegments || lagCondition.test(shard) || stalledShards.get(shard.getIndex())) {
                 if ((!isLive || !repair.needsSnapshot()) && (isWithinRate || !isThrottled(repair))) {
                     addRepair(segmentRepairsByPeer, repair);

@@ -243,6 +243,12 @@ final class PeerReplicas {
         return replica != null && isCurrent(replica, context.getNanos());
     }
 
+    /** Returns whether {@code peer} has recently reported on {@code shard}, which it need not serve. */
+    boolean isPresent(ShardReplica shard, String peer) {
+        Replica replica = getReplicas(shard).get(peer);
+        return replica != null && isPresent(replica, context.getNanos());
+    }
+
     /** Returns whether two other replicas report that they serve {@code shard}, and have flushed it beyond this one. */
     boolean isSupersededByQuorum(ShardReplica shard) {
         return shard.getReplicas().stream()
@@ -255,7 +261,11 @@ final class PeerReplicas {
     }
 
     private boolean isCurrent(Replica replica, long nowNanos) {
-        return replica.isCurrent && nowNanos - replica.reportNanos < MAX_MISSED_REPORT_COUNT * intervalNanos;
+        return replica.isCurrent && isPresent(replica, nowNanos);
+    }
+
+    private boolean isPresent(Replica replica, long nowNanos) {
+        return nowNanos - replica.reportNanos < MAX_MISSED_REPORT_COUNT * intervalNanos;
     }
 
     /** Adds the last common epoch of each shard whose replicas differ, by its number in the store. */

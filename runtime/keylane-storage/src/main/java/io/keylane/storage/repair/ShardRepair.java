@@ -3,6 +3,7 @@ package io.keylane.storage.repair;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.storage.replica.ShardReplica;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The choice of peers and a method for one shard. It keeps a peer that helps, and rotates otherwise. */
@@ -45,6 +46,13 @@ final class ShardRepair {
 
     String getLogPeer() {
         return getPeer(logPeerIndex);
+    }
+
+    /** Rotates to the next log peer that {@code condition} accepts, if there is one. */
+    void selectLogPeer(Predicate<String> condition) {
+        for (int count = 0; count < shard.getPeers().size() && !condition.test(getLogPeer()); count++) {
+            logPeerIndex++;
+        }
     }
 
     String getSnapshotPeer() {

@@ -265,7 +265,9 @@ public final class JobControl {
         CheckpointId common = job.getProgress().getCommonCommit();
         List<ShardReplica> candidates = highestApplied.isAfter(common) ? job.getShards() : List.of();
         List<KnownLeads.ShardCommit> laterCommits = candidates.stream()
+                // The leader expects the unrecorded commits of lanes, which nearly all shards have.
                 .filter(shard -> shard.getApplied().isAfter(common)
+                        && !shard.laneCommit.coversCheckpoint(shard.getApplied())
                         && shard.getApplied().isAfter(directed.getCommit(shard.getIndex())))
                 .map(shard -> new KnownLeads.ShardCommit(shard.getIndex(), shard.getApplied()))
                 .toList();

@@ -59,7 +59,9 @@ public final class PinnedSnapshots {
         }
         List<CheckpointId> pinned = checkpoints;
         List<ShardReplica> liveShards = candidates.stream()
-                .filter(shard -> shard.state == ShardReplica.State.LIVE && shard.isOwned())
+                .filter(shard -> shard.state == ShardReplica.State.LIVE)
+                // After a start, a directive may precede the placement.
+                .filter(shard -> shard.isOwned() || shard.applied.isAfter(CheckpointId.INITIAL))
                 .toList();
         context.computeResult(context.getApplyLoop(), () -> openSnapshots(liveShards, pinned), this::addSnapshots);
     }

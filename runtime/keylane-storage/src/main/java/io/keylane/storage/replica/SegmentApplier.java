@@ -182,8 +182,10 @@ public final class SegmentApplier {
             return false;
         }
         ShardReplica shard = queued.segment.shard();
-        // A stored position has no kind. A wait behind it would delay all lanes of the node.
-        EpochKind parentKind = Objects.requireNonNullElse(shard.lastAppliedKind, queued.segment.getKind());
+        // A stored position has no kind. It may have a pin, which the first directive names. A later wait would delay
+        // all lanes.
+        EpochKind parentKind = Objects.requireNonNullElse(
+                shard.lastAppliedKind, directiveEpoch < 0 ? EpochKind.JOB_WIDE : queued.segment.getKind());
         if (parentKind != EpochKind.JOB_WIDE
                 || queued.segment.parent().epoch() <= Math.max(directiveEpoch, shard.directiveEpoch)) {
             return true;
