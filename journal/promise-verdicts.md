@@ -67,7 +67,7 @@ A model's comparison of the manuals of 0.2.0 and 0.4.0 listed 28 promises that w
 | V48 | A misspelled optional field is null; sets collapse; CSV cells are trimmed; serdes are unchecked. | The field is **impossible:** it [equals valid input](bugs/known-28-misspelled-fields-and-malformed-text.md), and so is checking a serde's code. The others are **kept:** the job has declared a set, and a quoted cell keeps its spaces. |
 | V44 | Impure bodies and changed records are the author's responsibility. | **Impossible** to decide for any code. The harness reports the common cases: `PurityCheckTest`. |
 | V51 | A changed TTL function is undetected; a longer TTL delays reclaiming. | [**Impossible**](bugs/known-11-undetectable-changes.md) to detect. The delay costs only space: `LongerTtlTest`. |
-| V23 | A confirmed rename of a source reads from the start. | **Kept:** it is refused until the operator confirms that: `SourceAlignmentTest.refusesRenamedSourceUnlessRemovalIsConfirmed`. |
+| V23 | A confirmed rename of a source reads from the start. | **Kept:** it is refused until the operator confirms that: `ImportedOffsetValidatorTest.refusesRenamedSourceUnlessRemovalIsConfirmed`. |
 | V75 | Data of earlier releases has limits. | **Impossible:** [those releases](../CHANGELOG.md#data-of-earlier-releases) stored too little. |
 | V76 | Edits of an export can lose data. | **Impossible:** [each equals a wanted edit](bugs/listed-13-export-checksum.md), and none is a default. `entry_checksum` now covers the keys, but not the values that `jq` 1.6 rounds. |
 | V77 | A returning worker resumes a stopped job. | **Fixed:** `FormerWorkerScenarioTest.staysStoppedWhenUnassignedProcessReturns` |

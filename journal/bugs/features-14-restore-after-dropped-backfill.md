@@ -6,7 +6,7 @@
 
 **Fix.** Upgrades, restores and imports share `SourceRemovals.findRenamedPosition`, and apply it only to new sources.
 
-**Tests.** `SourceAlignmentTest.takesNoAddedPartitionForRenamedSource` and `refusesRenamedSourceUnlessRemovalIsConfirmed`. The former replaces a case that required the wrong refusal.
+**Tests.** `ImportedOffsetValidatorTest.takesNoAddedPartitionForRenamedSource` and `refusesRenamedSourceUnlessRemovalIsConfirmed`. The former replaces a case that required the wrong refusal.
 If such a source was not removed, `SourceRemovals.findConflict` still refuses the import.
 
 **Second reader** (a model that did not write the change). The deleted case, `a0x b1x`, required the refusal that is this bug when `b` is a dropped backfill, so it had to go.

@@ -24,3 +24,6 @@ because the event times were years old, as in any replay. It was not kept. `Expo
 **Attempt.** A build marked all input up to the wall clock and the permitted lead at the first attempt. With `--immediate`, it had no wrong result. But the last window, which lacks nothing, stayed incomplete too:
 each job with past event times, such as a replay, would be incomplete until it reaches the time of its upgrade, and a bounded one for ever. That affects more jobs than the bug, so it was not kept.
 Untried: adding the out-of-orderness to the mark, or using the clock only if the watermark is near it. Each narrows the case, and neither closes it.
+
+**Examined, not built.** By the out-of-orderness bound, each partition's first record after the upgrade bounds its earlier ones. So the job could mark all input up to the clock, and narrow that once each partition has had a record.
+A mark changes only with an attempt, so each such upgrade would need a second restart, and a replay would lose completeness for all that it reads until then. A quiet partition would prevent the narrowing.

@@ -10,6 +10,6 @@
 
 **What remains.** A savepoint from before the removal is still refused, like a version whose topic was replaced without a removal.
 
-**Test.** `SourceAlignmentTest.acceptsOtherInputOnlyForRemovedSourceWithConfirmation`.
+**Test.** `ImportedOffsetValidatorTest.acceptsOtherInputOnlyForRemovedSourceWithConfirmation`.
 
 **Cost.** None.

@@ -81,8 +81,8 @@ public final class StateImporter {
                     .filter(position -> !StateSchema.isBackfillSource(commandSchemas, position.source())
                             || SourcePosition.countPartitions(sourcePositions, position.source()) > 0)
                     .toList();
-            this.positions =
-                    SourceAlignment.alignPositions(sourcePositions, discovered, source.getCatalog(), commandSchemas);
+            this.positions = ImportedOffsetValidator.alignPositions(
+                    sourcePositions, discovered, source.getCatalog(), commandSchemas);
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }

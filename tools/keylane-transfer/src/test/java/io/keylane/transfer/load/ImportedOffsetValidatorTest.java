@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The job reads partitions 0 and 1 of source {@code a}, whose identity is {@code x}. */
-class SourceAlignmentTest {
+class ImportedOffsetValidatorTest {
     /** Each word is a source, a partition and an optional identity, such as {@code a0x}. */
     private static List<SourcePosition> parsePositions(String words, long offset) {
         return Arrays.stream(words.split(" ", -1))
@@ -29,7 +29,7 @@ class SourceAlignmentTest {
     }
 
     private static List<SourcePosition> alignPositions(List<SourcePosition> imported, List<SourcePosition> discovered) {
-        return SourceAlignment.alignPositions(imported, discovered, StateCatalog.EMPTY, List.of());
+        return ImportedOffsetValidator.alignPositions(imported, discovered, StateCatalog.EMPTY, List.of());
     }
 
     /** Source {@code b} is a dropped backfill, and partition 1 was added later. */
@@ -54,7 +54,7 @@ class SourceAlignmentTest {
 
         assertThatThrownBy(() -> alignPositions(imported, discovered))
                 .hasMessageContaining("source='b' seems to be renamed to 'c'");
-        assertThat(SourceAlignment.alignPositions(
+        assertThat(ImportedOffsetValidator.alignPositions(
                         imported, discovered, StateCatalog.EMPTY, List.of(StateSchema.confirmRemoval("b"))))
                 .isEqualTo(imported);
     }
@@ -68,10 +68,11 @@ class SourceAlignmentTest {
         List<SourcePosition> discovered = parsePositions("a0x b0z", 0);
         List<StateSchema> confirmation = List.of(StateSchema.confirmRemoval("b"));
 
-        assertThat(SourceAlignment.alignPositions(removed, discovered, StateCatalog.EMPTY, confirmation))
+        assertThat(ImportedOffsetValidator.alignPositions(removed, discovered, StateCatalog.EMPTY, confirmation))
                 .isEqualTo(removed);
         assertThatThrownBy(() -> alignPositions(removed, discovered)).hasMessageContaining("belongs to identity='y'");
-        assertThatThrownBy(() -> SourceAlignment.alignPositions(active, discovered, StateCatalog.EMPTY, confirmation))
+        assertThatThrownBy(() ->
+                        ImportedOffsetValidator.alignPositions(active, discovered, StateCatalog.EMPTY, confirmation))
                 .hasMessageContaining("belongs to identity='y'");
     }
 

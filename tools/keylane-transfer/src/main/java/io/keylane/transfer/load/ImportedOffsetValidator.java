@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Checks the offsets of imported state against the partitions that the job's sources have now. */
-final class SourceAlignment {
-    private SourceAlignment() {}
+final class ImportedOffsetValidator {
+    private ImportedOffsetValidator() {}
 
     /**
      * Returns {@code imported} with all identities. Offsets that name their identity come from a checkpoint, so a
