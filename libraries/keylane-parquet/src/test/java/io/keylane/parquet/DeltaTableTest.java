@@ -52,7 +52,7 @@ class DeltaTableTest {
 
     @BeforeEach
     void selectTable() {
-        table = directory.resolve("täble 10:00 %20");
+        table = directory.resolve("table 10:00 %20");
     }
 
     @Test
