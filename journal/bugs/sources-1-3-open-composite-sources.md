@@ -1,6 +1,6 @@
 # sources-1, sources-2, sources-3: composite sources that stop or wait
 
-**Found by** a model that ran the leads of the [clients3](../checks/clients3.md) fixes. All three are open. The designs below were only examined in the code; none was built.
+**Found by** a model that ran the leads of the [clients3](../checks/clients3.md) fixes. sources-1 is open, and its designs were only examined in the code.
 
 ## sources-1: a stable table from a compacted topic is refused
 
@@ -17,14 +17,17 @@ Test: `BoundedTableTest.failsToLoadCompactedTopicWhoseTableIsStable`.
 Such a reader reads only the history, by the code also in 0.4.0. Tasks avoid that through the source's boundaries, which a table's load and a backfill's replay do not use.
 In `tests/repro/inputs/nested_sources.py --case table`, no worker joins. In `--case backfill-of-nested-live --workers 1`, the backfill does not finish. A run with two workers did, with right counts; by the code, a later attempt opens only the unended partitions.
 
-- Opening the tiers in turn is not enough for a table. Its order of equal keys follows `isSequential`, which describes only the live source, so two loads could differ.
-- A replay of only the last tier would change the meaning of the start offsets of a backfill that works.
+**Fix** (`SequenceReader`). A table and a replay declare through their `ReaderAlignment`, which wrappers forward, that one reader must pass the history. It opens the tiers in turn.
+A history that is no sequence is read one partition at a time, so the last record of a key does not depend on timing. A replay of only the last tier was rejected: it would change the meaning of a working backfill's start offsets.
 
-Test: `BoundedTableTest.failsToLoadHybridSource`.
+Tests: `BoundedTableTest.loadsEachTierOfHybridSourceInItsOrder` and `replaysEachTierOfNestedLiveSource`.
 
 ## sources-3: a wrapped `HybridSource` as a history
 
 `--case wrapped-history` fails after the first tier with "Kafka topic 'new' was recreated", as [clients3-3](clients3-3-nested-history.md) did without the wrapper.
-Escaping the inner identities would fix a new job, but an upgrade that wraps its source would then count as replaced input.
 
-Test: `TopicHistoryTest.failsToReadWrappedHybridSourceAsHistory`.
+**Fix.** The outer source appends a suffix to each identity of its history that looks like a live one. An ended partition matches with and without it, so a job that has passed them continues.
+That alone gave keys a wrong order on real processes, because several tasks read the inner source's last files. The outer source now plans one task for them.
+An upgrade that makes a running `HybridSource` a wrapped history is refused as replaced input, where it used to fail later. Without the wrapper it works.
+
+Test: `TopicHistoryTest.readsWrappedHybridSourceAsHistory`.

@@ -2,7 +2,6 @@
 """Nested HybridSources beside savepoints, imports, mirrors, backfills, wrappers and broadcast tables. Each record must have one result, in order.
 
 --case from-release needs release 0.4.0 in KEYLANE_RELEASE_COMMAND. The controls of wrapped-history, table and the backfills have no nested source.
-The known issues are table, wrapped-history, and backfill-of-nested-live with --workers 1.
 """
 
 import os

@@ -1,7 +1,6 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.HybridSource;
 import io.keylane.api.connector.MergeProgress;
@@ -9,9 +8,10 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Source;
+import io.keylane.api.function.Timer;
 import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
 import io.keylane.protocol.AlignmentPlan;
-import io.keylane.testsupport.KnownIssue;
+import io.keylane.protocol.SourcePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -98,18 +98,17 @@ class TopicHistoryTest extends BrokerFixture {
     }
 
     @Test
-    @KnownIssue("sources-3: the outer source takes the inner one's live partitions for its own")
-    void failsToReadWrappedHybridSourceAsHistory() {
+    void readsWrappedHybridSourceAsHistory() throws Exception {
         var inner = HybridSource.create(HybridSource.createFinishedHistory(0), createHistory(), START_OFFSETS);
         var outer = createHybrid(new DecodingSource<>(inner, record -> record));
         List<PartitionOffset> starts = outer.discoverPartitions().subList(0, 1);
 
-        assertThatThrownBy(() -> {
-                    try (var reader = new TestReader(outer, starts)) {
-                        assertReadsHistory(reader);
-                    }
-                })
-                .hasMessageContaining("was recreated");
+        try (var reader = new TestReader(outer, starts)) {
+            assertReadsHistory(reader);
+        }
+        var formerPosition = new SourcePosition(
+                "input", 0, inner.discoverPartitions().get(0).identity(), RECORD_COUNT, Timer.END_OF_INPUT_MILLIS);
+        assertThat(formerPosition.matchesIdentity(starts.get(0).identity())).isTrue();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.keylane.protocol;
 
+import io.keylane.api.connector.HybridSource;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.function.Timer;
 import java.util.List;
@@ -129,9 +130,11 @@ public record SourcePosition(
                 source, partition, identity, offset, Objects.requireNonNullElse(finalWatermark, Long.MIN_VALUE));
     }
 
-    /** An empty {@code foundIdentity} stands for input that is no longer available. */
+    /** An empty {@code foundIdentity} stands for input that is no longer available. An ended partition may have become part of a history. */
     public boolean matchesIdentity(String foundIdentity) {
-        return identity.equals(foundIdentity) || (foundIdentity.isEmpty() && hasEnded());
+        return identity.equals(foundIdentity)
+                || (hasEnded()
+                        && (foundIdentity.isEmpty() || foundIdentity.equals(HybridSource.nestIdentity(identity))));
     }
 
     /** Returns the watermark that the partition's records have caused, also after its end. */

@@ -19,6 +19,12 @@ public final class HybridSource<T> implements Source<T> {
     /** Tells a reader, which must not block to discover the history, where the live partitions start. */
     private static final Pattern LIVE_IDENTITY = Pattern.compile("(?s)(.*) after (\\d+) partitions of history");
 
+    /** Distinguishes the live partitions of a wrapped {@code HybridSource} in the history from this one's. Each level appends it once. */
+    private static final String NESTED_SUFFIX = " within a history";
+
+    private static final Pattern NESTED_IDENTITY =
+            Pattern.compile(LIVE_IDENTITY.pattern() + "(" + NESTED_SUFFIX + ")*");
+
     private final Source<T> history;
     private final Source<T> live;
     private final List<Long> liveStartOffsets;
@@ -74,7 +80,8 @@ public final class HybridSource<T> implements Source<T> {
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
-        List<PartitionOffset> partitions = new ArrayList<>(getHistoryPartitions());
+        List<PartitionOffset> partitions = new ArrayList<>();
+        getHistoryPartitions().forEach(start -> partitions.add(replaceIdentity(start, nestIdentity(start.identity()))));
         int historyCount = partitions.size();
         List<PartitionOffset> livePartitions = live.listPartitions();
         int coveredCount = laterTiers == null
@@ -119,6 +126,23 @@ public final class HybridSource<T> implements Source<T> {
                         found.range() == null ? 0 : found.range().endOffset()));
     }
 
+    /** Returns the identity that a partition with {@code identity} has as part of a history. */
+    public static String nestIdentity(String identity) {
+        return NESTED_IDENTITY.matcher(identity).matches() ? identity + NESTED_SUFFIX : identity;
+    }
+
+    private static PartitionOffset unnestPartition(PartitionOffset start) {
+        String identity = start.identity();
+        return identity.endsWith(NESTED_SUFFIX)
+                        && NESTED_IDENTITY.matcher(identity).matches()
+                ? replaceIdentity(start, identity.substring(0, identity.length() - NESTED_SUFFIX.length()))
+                : start;
+    }
+
+    private static PartitionOffset replaceIdentity(PartitionOffset start, String identity) {
+        return new PartitionOffset(start.partition(), identity, start.offset(), start.generation(), start.range());
+    }
+
     private boolean isFinishedHistory(int partition) {
         int historyCount = getHistoryPartitions().size();
         return partition < historyCount
@@ -138,6 +162,11 @@ public final class HybridSource<T> implements Source<T> {
         if (historyCount > 0) {
             boundaries.addAll(
                     history.discoverBoundaries(getHistoryPartitions().get(0).identity(), historyCount));
+        }
+        if (!boundaries.isEmpty() && history.isSequential()) {
+            // The last tier of a wrapped HybridSource needs one task, which only its own isSequential declares.
+            List<Long> offsets = boundaries.remove(boundaries.size() - 1).offsets();
+            boundaries.add(new PartitionBoundary(offsets, offsets.size() + 1));
         }
         List<Long> historyEnds = Collections.nCopies(historyCount, PartitionBoundary.END_OF_PARTITION);
         List<PartitionBoundary> liveBoundaries =
@@ -199,12 +228,27 @@ public final class HybridSource<T> implements Source<T> {
 
     @Override
     public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+        return openReader(partitions, alignment, wakeUp);
+    }
+
+    private SourceReader<T> openReader(
+            List<PartitionOffset> partitions, ReaderAlignment readerAlignment, Runnable wakeUp) {
         List<PartitionOffset> liveOffsets = selectLiveOffsets(partitions);
-        if (liveOffsets.size() < partitions.size()) {
-            history.setAlignment(alignment);
-            int count = partitions.size() - liveOffsets.size();
-            SourceReader<T> reader = history.openReader(partitions.subList(0, count), wakeUp);
-            // Only a preview has both kinds.
+        int count = partitions.size() - liveOffsets.size();
+        if (count > 0 && !liveOffsets.isEmpty() && readerAlignment.readsPastHistory()) {
+            return openSequence(
+                    partitions.subList(0, count),
+                    partitions.subList(count, partitions.size()),
+                    readerAlignment,
+                    wakeUp);
+        } else if (count > 0) {
+            history.setAlignment(readerAlignment);
+            SourceReader<T> reader = history.openReader(
+                    partitions.subList(0, count).stream()
+                            .map(HybridSource::unnestPartition)
+                            .toList(),
+                    wakeUp);
+            // A preview has both kinds.
             return liveOffsets.isEmpty()
                     ? reader
                     : new HistoryReader<>(reader, partitions.get(count).partition());
@@ -212,8 +256,28 @@ public final class HybridSource<T> implements Source<T> {
         int historyCount = partitions.isEmpty()
                 ? 0
                 : partitions.get(0).partition() - liveOffsets.get(0).partition();
-        live.setAlignment(new RenumberedAlignment(alignment, historyCount));
+        live.setAlignment(new RenumberedAlignment(readerAlignment, historyCount));
         return new RenumberedReader<>(live.openReader(liveOffsets, wakeUp), historyCount);
+    }
+
+    /** The order of the history must not depend on timing, so partitions that are no sequence are read one at a time. */
+    private SourceReader<T> openSequence(
+            List<PartitionOffset> historyStarts,
+            List<PartitionOffset> liveStarts,
+            ReaderAlignment readerAlignment,
+            Runnable wakeUp) {
+        List<List<PartitionOffset>> groups = new ArrayList<>();
+        if (history.isSequential()) {
+            groups.add(historyStarts);
+        } else {
+            historyStarts.forEach(start -> groups.add(List.of(start)));
+        }
+        groups.add(liveStarts);
+        readerAlignment.reportOrderedHistory(liveStarts.get(0).partition());
+        return new SequenceReader<>(
+                groups,
+                group -> new BoundedReader<>(openReader(group, readerAlignment, wakeUp), group, wakeUp),
+                wakeUp);
     }
 
     @Override
@@ -233,7 +297,9 @@ public final class HybridSource<T> implements Source<T> {
     @Override
     public Optional<String> computeFingerprint(PartitionOffset offset) {
         List<PartitionOffset> liveOffsets = selectLiveOffsets(List.of(offset));
-        return liveOffsets.isEmpty() ? history.computeFingerprint(offset) : live.computeFingerprint(liveOffsets.get(0));
+        return liveOffsets.isEmpty()
+                ? history.computeFingerprint(unnestPartition(offset))
+                : live.computeFingerprint(liveOffsets.get(0));
     }
 
     @Override

@@ -40,6 +40,14 @@ public interface ReaderAlignment {
         return true;
     }
 
+    /** Returns whether one reader must read both the history and the live partitions of a {@link HybridSource}, as no boundary separates them. */
+    default boolean readsPastHistory() {
+        return false;
+    }
+
+    /** Declares that the records of the first {@code partitionCount} partitions arrive in their order, and before all others. */
+    default void reportOrderedHistory(int partitionCount) {}
+
     /** Requests an attempt that reads the added partitions. Until then, no reader may emit a record that is newer than they are. */
     void reportAddedPartitions();
 

@@ -25,6 +25,16 @@ record RenumberedAlignment(ReaderAlignment alignment, int firstPartition) implem
     }
 
     @Override
+    public boolean readsPastHistory() {
+        return alignment.readsPastHistory();
+    }
+
+    @Override
+    public void reportOrderedHistory(int partitionCount) {
+        alignment.reportOrderedHistory(firstPartition + partitionCount);
+    }
+
+    @Override
     public void reportAddedPartitions() {
         alignment.reportAddedPartitions();
     }

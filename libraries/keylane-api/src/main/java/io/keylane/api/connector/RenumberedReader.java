@@ -1,13 +1,12 @@
 package io.keylane.api.connector;
 
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Presents the partitions of {@code reader} as those from {@code firstPartition} on. */
 record RenumberedReader<T>(SourceReader<T> reader, int firstPartition) implements SourceReader<T> {
     @Override
     public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
-        return reader.pollRecords(new RenumberedOutput<>(output, firstPartition), maxRecordCount);
+        return reader.pollRecords(new RenumberedOutput<>(output, firstPartition, partition -> {}), maxRecordCount);
     }
 
     @Override
@@ -38,72 +37,5 @@ record RenumberedReader<T>(SourceReader<T> reader, int firstPartition) implement
     @Override
     public void close() {
         reader.close();
-    }
-
-    private record RenumberedOutput<T>(SourceOutput<T> output, int firstPartition) implements SourceOutput<T> {
-        @Override
-        public void emitRecord(int partition, long offset, T record) {
-            output.emitRecord(firstPartition + partition, offset, record);
-        }
-
-        @Override
-        public void advanceOffset(int partition, long nextOffset) {
-            output.advanceOffset(firstPartition + partition, nextOffset);
-        }
-
-        @Override
-        public void skipRecord(int partition, long offset) {
-            output.skipRecord(firstPartition + partition, offset);
-        }
-
-        @Override
-        public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
-            output.rejectRecord(firstPartition + partition, offset, input, failure);
-        }
-
-        @Override
-        public boolean holdCheckpoint(BooleanSupplier isConfirmed) {
-            return output.holdCheckpoint(isConfirmed);
-        }
-
-        @Override
-        public boolean isFull() {
-            return output.isFull();
-        }
-
-        @Override
-        public boolean isPaused(int partition) {
-            return output.isPaused(firstPartition + partition);
-        }
-
-        @Override
-        public boolean isSkipped(int partition, long offset) {
-            return output.isSkipped(firstPartition + partition, offset);
-        }
-
-        @Override
-        public void advanceWatermark(int partition, long watermarkMillis) {
-            output.advanceWatermark(firstPartition + partition, watermarkMillis);
-        }
-
-        @Override
-        public boolean previewRecord(int partition, long offset, T record) {
-            return output.previewRecord(firstPartition + partition, offset, record);
-        }
-
-        @Override
-        public void endPreview(int partition) {
-            output.endPreview(firstPartition + partition);
-        }
-
-        @Override
-        public void endPartition(int partition) {
-            output.endPartition(firstPartition + partition);
-        }
-
-        @Override
-        public void reportPartitionCount(int count) {
-            output.reportPartitionCount(firstPartition + count);
-        }
     }
 }

@@ -27,6 +27,25 @@ public final class ReplaySource<T> implements Source<T> {
             List<Long> startOffsets,
             int maxRate) {}
 
+    /** Like {@link ReaderAlignment#UNORDERED}. A replay has no boundaries, so its reader passes the history of a nested source. */
+    private record ReplayAlignment() implements ReaderAlignment {
+        @Override
+        public List<Integer> getPartitionCounts() {
+            return UNORDERED.getPartitionCounts();
+        }
+
+        @Override
+        public boolean readsPastHistory() {
+            return true;
+        }
+
+        @Override
+        public void reportAddedPartitions() {}
+
+        @Override
+        public void finishAlignment() {}
+    }
+
     private final Source<T> live;
     private final @Nullable HybridSource<T> hybrid;
     private final Options options;
@@ -78,7 +97,7 @@ public final class ReplaySource<T> implements Source<T> {
                     .filter(start -> start.partition() == end.partition())
                     .forEach(start -> checkRange(start, end));
         }
-        live.setAlignment(ReaderAlignment.UNORDERED);
+        live.setAlignment(new ReplayAlignment());
         List<PartitionOffset> starts = partitions.stream()
                 .map(start -> start.limitEndOffset(offsetsByPartition.getOrDefault(start.partition(), 0L)))
                 .toList();

@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -285,6 +286,16 @@ final class BroadcastFollower<T> {
         @Override
         public boolean permitsUndeclaredEnd(int partition) {
             return false;
+        }
+
+        @Override
+        public boolean readsPastHistory() {
+            return true;
+        }
+
+        @Override
+        public void reportOrderedHistory(int historyCount) {
+            Objects.requireNonNull(applier).addOrderedPartitions(historyCount);
         }
 
         @Override

@@ -45,7 +45,6 @@ final class UpdateApplier<T> implements SourceOutput<T> {
     private final BroadcastTable table;
     private final LongSupplier wallClockMillis;
     private final long delayMillis;
-    private final boolean isSequential;
     private final long tombstoneMillis;
     private final long startMillis;
     private final Counter updates;
@@ -58,6 +57,9 @@ final class UpdateApplier<T> implements SourceOutput<T> {
 
     private @Nullable String reloadCause;
 
+    /** The records of the partitions below it arrive in their order, so their partitions break no ties. */
+    private int orderedPartitionCount;
+
     /** It blocks. */
     UpdateApplier(
             BroadcastSource<T, ?, ?> source,
@@ -69,7 +71,7 @@ final class UpdateApplier<T> implements SourceOutput<T> {
         this.table = table;
         this.wallClockMillis = wallClockMillis;
         delayMillis = source.getActivationDelayMillis();
-        isSequential = source.getRecords().isSequential();
+        orderedPartitionCount = source.getRecords().isSequential() ? Integer.MAX_VALUE : 0;
         tombstoneMillis = source.discoverTombstoneMillis();
         startMillis = wallClockMillis.getAsLong();
         audit = new HistoryAudit<>(table, source.createPlacementCheck(partitionCount), delayMillis);
@@ -86,6 +88,10 @@ final class UpdateApplier<T> implements SourceOutput<T> {
     @Nullable
     String findReloadCause() {
         return reloadCause;
+    }
+
+    void addOrderedPartitions(int partitionCount) {
+        orderedPartitionCount = Math.max(orderedPartitionCount, partitionCount);
     }
 
     int getPartitionCount() {
@@ -175,8 +181,7 @@ final class UpdateApplier<T> implements SourceOutput<T> {
                     partition, offset, "a value has other bytes for this key, and needs a tombstone with those bytes");
         }
         updates.increment();
-        // The records of a sequential source arrive in their order, so that their partitions do not break ties.
-        var position = new Position(activationMillis, isSequential ? 0 : partition);
+        var position = new Position(activationMillis, partition < orderedPartitionCount ? 0 : partition);
         Object value = Objects.requireNonNullElse(update.value(), Marker.ABSENT);
         if (table.addVersion(key, variant, value, position, delayMillis > 0)) {
             lateUpdates.increment();

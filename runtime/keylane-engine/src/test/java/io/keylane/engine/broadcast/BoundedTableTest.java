@@ -8,8 +8,10 @@ import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.api.connector.HybridSource;
+import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
+import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
@@ -17,9 +19,14 @@ import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.testsupport.KnownIssue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each load of a bounded topic must give the same table. */
 class BoundedTableTest {
@@ -71,6 +78,8 @@ class BoundedTableTest {
 
     /** It runs no scheduled action. */
     private static final class ImmediateLoop implements EventLoop {
+        private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
+
         @Override
         public long getNanos() {
             return 0;
@@ -78,7 +87,12 @@ class BoundedTableTest {
 
         @Override
         public void execute(Runnable action) {
-            action.run();
+            actions.addLast(action);
+            if (actions.size() == 1) {
+                for (; !actions.isEmpty(); actions.removeFirst()) {
+                    actions.getFirst().run();
+                }
+            }
         }
 
         @Override
@@ -152,24 +166,116 @@ class BoundedTableTest {
                 .hasMessageContaining("has removed records");
     }
 
+    @ParameterizedTest(name = "isHistorySequential={0} isLiveSequential={1}")
+    @CsvSource({"true,true,first", "true,false,first", "false,true,second", "false,false,second"})
+    void loadsEachTierOfHybridSourceInItsOrder(
+            boolean isHistorySequential, boolean isLiveSequential, String expectedValue) {
+        var history = new ReversedSource(isHistorySequential, "a=first", "a=second", "b=old", "c=old");
+        var middle = new ReversedSource(false, "b=middle", "c=middle");
+        var live = new ReversedSource(isLiveSequential, "c=new");
+        var table = new ReloadableTable("rules");
+
+        assertThat(loadTable(
+                        HybridSource.create(HybridSource.create(history, middle, List.of(0L, 0L)), live, List.of(0L)),
+                        table))
+                .containsExactly("loaded");
+
+        assertThat(Stream.of("a", "b", "c").map(key -> table.getCurrent().readValue(key, 0)))
+                .containsExactly("a=" + expectedValue, "b=middle", "c=new");
+    }
+
     @Test
-    @KnownIssue("sources-2: one reader gets all partitions of a HybridSource, and reads only the history")
-    void failsToLoadHybridSource() {
-        var hybrid = HybridSource.create(new SingleRecordSource("old"), new SingleRecordSource("new"), List.of(0L));
+    void replaysEachTierOfNestedLiveSource() {
+        var nested = HybridSource.create(
+                new ReversedSource(false, "a=1", "b=1"), new ReversedSource(false, "c=1"), List.of(0L));
+        var hybrid = HybridSource.create(HybridSource.createFinishedHistory(0), nested, List.of(0L, 0L, 0L));
+        var replay =
+                new ReplaySource<>(hybrid, new ReplaySource.Options(null, "live", List.of(), List.of(0L, 0L, 0L), 1));
+        replay.setEndOffsets(hybrid.discoverPartitions().stream()
+                .map(start -> new ReplaySource.EndOffset(start.identity(), start.partition() == 0 ? 0 : 1, false))
+                .toList());
+        var table = new ReloadableTable("rules");
 
-        List<String> events = loadTable(hybrid);
+        assertThat(loadTable(replay, table)).containsExactly("loaded");
 
-        assertThatThrownBy(() -> assertThat(events).containsExactly("loaded")).isInstanceOf(AssertionError.class);
-        assertThat(events).isEmpty();
+        assertThat(Stream.of("a", "b", "c").map(key -> table.getCurrent().readValue(key, 0)))
+                .containsExactly(null, "b=1", "c=1");
+    }
+
+    @Test
+    void plansWrappedHybridHistoryLikeUnwrappedOne() {
+        var inner =
+                HybridSource.create(new ReversedSource(true, "a"), new ReversedSource(true, "b", "c"), List.of(0L, 0L));
+        var live = new ReversedSource(false, "d");
+
+        assertThat(HybridSource.create(new WrappedSource(inner), live, List.of(0L))
+                        .discoverBoundaries("", 4))
+                .isEqualTo(HybridSource.create(inner, live, List.of(0L)).discoverBoundaries("", 4));
+    }
+
+    private record WrappedSource(Source<String> source) implements Source<String> {
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return source.discoverPartitions();
+        }
+
+        @Override
+        public boolean isSequential() {
+            return source.isSequential();
+        }
+
+        @Override
+        public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
+            return source.discoverBoundaries(identity, partitionCount);
+        }
+
+        @Override
+        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            return source.openReader(partitions, wakeUp);
+        }
+    }
+
+    /** Each partition has one record. A reader emits the highest partition first, as for the files day-9 and day-10. */
+    private record ReversedSource(boolean isSequential, String... values) implements Source<String> {
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return IntStream.range(0, values.length)
+                    .mapToObj(index -> new PartitionOffset(index, values[index], 0))
+                    .toList();
+        }
+
+        @Override
+        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            var remaining = new ArrayDeque<>(partitions);
+            return new SourceReader<>() {
+                @Override
+                public int pollRecords(SourceOutput<String> output, int maxRecordCount) {
+                    PartitionOffset start = remaining.pollLast();
+                    if (start == null) {
+                        return 0;
+                    }
+                    output.emitRecord(start.partition(), 0, values[start.partition()]);
+                    output.endPartition(start.partition());
+                    return 1;
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+    }
+
+    private static List<String> loadTable(Source<String> records) {
+        return loadTable(records, new ReloadableTable("rules"));
     }
 
     /** Returns "loaded" and the failures that the follower reports until no poll returns a record. */
-    private static List<String> loadTable(Source<String> records) {
+    private static List<String> loadTable(Source<String> records, ReloadableTable table) {
         List<String> events = new ArrayList<>();
         new BroadcastFollower<>(
-                        BroadcastSource.fromBounded(records, record -> record),
+                        BroadcastSource.fromBounded(records, record -> record.split("=", 2)[0]),
                         BroadcastIdentity.describeSource("rules", 0, records.discoverPartitions()),
-                        new ReloadableTable("rules"),
+                        table,
                         new ImmediateLoop(),
                         () -> 0,
                         new SimpleMeterRegistry(),
