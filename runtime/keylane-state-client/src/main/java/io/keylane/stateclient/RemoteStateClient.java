@@ -53,6 +53,11 @@ final class RemoteStateClient implements StateClient {
     }
 
     @Override
+    public long getHedgeDelayNanos() {
+        return entryReader.getHedgeDelayNanos();
+    }
+
+    @Override
     public int getMaxReadsInFlight() {
         return maxReadsInFlight;
     }

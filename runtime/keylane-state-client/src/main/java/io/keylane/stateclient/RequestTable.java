@@ -118,6 +118,10 @@ final class RequestTable<T> {
         this.generationIncrement = Long.highestOneBit(2L * maxRequestCount - 1) << TRANSMISSION_BITS;
     }
 
+    long getHedgeDelayNanos() {
+        return policy.getHedgeDelayNanos();
+    }
+
     boolean isFull() {
         return requestCount == maxRequestCount;
     }

@@ -30,6 +30,11 @@ public interface StateClient {
         return 0;
     }
 
+    /** Returns the age at which a read is repeated on another replica. It follows the latency of storage. */
+    default long getHedgeDelayNanos() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Adds 1 while a checkpoint or refused input waits for the reads of a task or fragment, and -1 afterwards. */
     default void addWaitingTasks(int count) {}
 

@@ -27,6 +27,11 @@ record FragmentClient(boolean hasState, EventLoop loop, StateClient client) impl
     }
 
     @Override
+    public long getHedgeDelayNanos() {
+        return client.getHedgeDelayNanos();
+    }
+
+    @Override
     public int getMaxReadsInFlight() {
         return client.getMaxReadsInFlight();
     }

@@ -51,7 +51,7 @@ public record TaskLimits(
 
     /** Returns the default limits for a cache budget. */
     public static TaskLimits createDefault(long stateCacheBytes) {
-        return new TaskLimits(stateCacheBytes, 24 << 20, 16 << 20, 16 << 20, 25_000, 4_000_000, 16_000_000);
+        return new TaskLimits(stateCacheBytes, 24 << 20, 16 << 20, 16 << 20, 25_000, 4_000_000, 64_000_000);
     }
 
     public TaskLimits withStateCacheBytes(long byteCount) {
