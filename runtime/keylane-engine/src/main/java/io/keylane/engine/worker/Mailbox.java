@@ -20,6 +20,7 @@ final class Mailbox {
     private volatile boolean hasPendingActions;
     private boolean isUrgentWakeUpScheduled;
     private boolean isBatchWakeUpScheduled;
+    private volatile boolean isConsumerBatchScheduled;
     private boolean isStarted;
 
     /** {@code onDrained} runs on {@code consumerLoop} after each run of actions. */
@@ -42,6 +43,18 @@ final class Mailbox {
     void addAction(Runnable action, boolean isUrgent) {
         queueAction(action);
         scheduleWakeUp(isUrgent);
+    }
+
+    /** Adds an action that runs with the consumer's next batch at the latest, and so needs no wake-up of its own. */
+    void addActionToConsumerBatch(Runnable action) {
+        queueAction(action);
+        if (!isConsumerBatchScheduled) {
+            isConsumerBatchScheduled = true;
+            consumerLoop.executeInBatch(() -> {
+                isConsumerBatchScheduled = false;
+                runPendingActions();
+            });
+        }
     }
 
     /** Adds an action that runs only when the consumer next calls {@link #runPendingActions}, or is woken. */
@@ -68,6 +81,13 @@ final class Mailbox {
                 isBatchWakeUpScheduled = false;
                 wakeConsumer();
             });
+        }
+    }
+
+    /** Passes on the added actions now if one of them is urgent. */
+    void wakeConsumerIfUrgent() {
+        if (isUrgentWakeUpScheduled) {
+            wakeConsumer();
         }
     }
 

@@ -46,7 +46,8 @@ final class TaskEventRelay implements TaskListener {
             executeUnlessClosed(() -> getExchange().addEffectCounts(epoch, counts));
         }
         executeUnlessClosed(
-                () -> getExchange().emitOutput(localIndex, epoch, ownedChunks, watermark, idleLimit, closesEpoch));
+                () -> getExchange().emitOutput(localIndex, epoch, ownedChunks, watermark, idleLimit, closesEpoch),
+                closesEpoch);
     }
 
     @Override
@@ -63,17 +64,18 @@ final class TaskEventRelay implements TaskListener {
 
     @Override
     public void returnInputCredit(int flowIndex, int senderIndex, long byteCount) {
-        executeUnlessClosed(() -> getExchange().returnInputCredit(localIndex, flowIndex, senderIndex, byteCount));
+        executeUnlessClosed(
+                () -> getExchange().returnInputCredit(localIndex, flowIndex, senderIndex, byteCount), false);
     }
 
     @Override
     public void setInputLimit(int flowIndex, long byteCount) {
-        executeUnlessClosed(() -> getExchange().setInputLimit(localIndex, flowIndex, byteCount));
+        executeUnlessClosed(() -> getExchange().setInputLimit(localIndex, flowIndex, byteCount), false);
     }
 
     @Override
     public void setBufferLimit(int flowIndex, long byteCount) {
-        executeUnlessClosed(() -> getExchange().setBufferLimit(localIndex, flowIndex, byteCount));
+        executeUnlessClosed(() -> getExchange().setBufferLimit(localIndex, flowIndex, byteCount), false);
     }
 
     @Override
@@ -107,10 +109,17 @@ final class TaskEventRelay implements TaskListener {
     }
 
     private void executeUnlessClosed(Runnable action) {
-        group.executeOnMainLoop(() -> {
-            if (!attempt.isClosed()) {
-                action.run();
-            }
-        });
+        executeUnlessClosed(action, true);
+    }
+
+    /** Chunks, watermarks and credit are not urgent, because the exchange batches them anyway. */
+    private void executeUnlessClosed(Runnable action, boolean isUrgent) {
+        group.executeOnMainLoop(
+                () -> {
+                    if (!attempt.isClosed()) {
+                        action.run();
+                    }
+                },
+                isUrgent);
     }
 }

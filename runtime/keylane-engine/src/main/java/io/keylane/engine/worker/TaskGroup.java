@@ -32,7 +32,7 @@ final class TaskGroup {
         mainMailbox = new Mailbox(threadLoop, mainLoop, () -> {});
         mainMailbox.start();
         // A barrier that a trigger causes then does not wait for the rounds that are queued on the thread.
-        taskMailbox = new Mailbox(mainLoop, threadLoop, mainMailbox::wakeConsumer);
+        taskMailbox = new Mailbox(mainLoop, threadLoop, mainMailbox::wakeConsumerIfUrgent);
         loop = new MailboxFirstLoop(threadLoop, taskMailbox);
         var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), clientIndex);
         reader = new ReplicaReader(
@@ -87,8 +87,12 @@ final class TaskGroup {
         taskMailbox.wakeConsumer();
     }
 
-    /** Runs {@code action} on the main loop, in order. Only the group's thread calls it. */
-    void executeOnMainLoop(Runnable action) {
-        mainMailbox.addAction(action, true);
+    /** Runs {@code action} on the main loop, in order. Unless {@code isUrgent}, it waits for the node's next batch. Only the group's thread calls it. */
+    void executeOnMainLoop(Runnable action, boolean isUrgent) {
+        if (isUrgent) {
+            mainMailbox.addAction(action, true);
+        } else {
+            mainMailbox.addActionToConsumerBatch(action);
+        }
     }
 }

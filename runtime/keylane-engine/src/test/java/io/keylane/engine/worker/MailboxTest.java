@@ -46,6 +46,23 @@ class MailboxTest {
         assertThat(calls).containsExactly("batched", "urgent", "also urgent", "drained");
     }
 
+    @Test
+    void runsActionsWithBatchOfConsumerUnlessUrgentOneFollows() {
+        mailbox.start();
+        mailbox.addActionToConsumerBatch(() -> calls.add("first"));
+        cluster.runUntil(() -> !calls.isEmpty(), Duration.ofMillis(2));
+        calls.clear();
+
+        mailbox.addActionToConsumerBatch(() -> calls.add("batched"));
+        mailbox.wakeConsumerIfUrgent();
+        cluster.runFor(STEP);
+        assertThat(calls).isEmpty();
+
+        addAction("urgent", true);
+        cluster.runFor(STEP);
+        assertThat(calls).containsExactly("batched", "urgent", "drained");
+    }
+
     private void addAction(String name, boolean isUrgent) {
         mailbox.addAction(() -> calls.add(name), isUrgent);
     }

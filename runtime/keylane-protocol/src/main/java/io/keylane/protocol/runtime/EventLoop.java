@@ -19,7 +19,6 @@ public interface EventLoop extends Executor {
 
     /**
      * Runs {@code action} with the loop's next batch of network input, which is at most {@code node.poll-interval} away.
-     * Only the loop's own actions may call it.
      */
     default void executeInBatch(Runnable action) {
         execute(action);
