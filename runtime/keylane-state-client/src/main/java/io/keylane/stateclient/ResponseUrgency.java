@@ -25,6 +25,10 @@ final class ResponseUrgency {
         return isUrgent;
     }
 
+    boolean hasUrgentBatch() {
+        return urgentBatchCount > 0;
+    }
+
     void addWaitingTasks(int count) {
         waitingTaskCount += count;
     }

@@ -51,12 +51,21 @@ public final class ChannelTransport implements Transport {
 
     @Override
     public void sendMessage(String peerName, Message message) {
+        submitMessage(peerName, message, true);
+    }
+
+    @Override
+    public void sendMessageInBatch(String peerName, Message message) {
+        submitMessage(peerName, message, false);
+    }
+
+    private void submitMessage(String peerName, Message message, boolean isUrgent) {
         if (peerName.equals(nodeName)) {
             context.loop.execute(() -> deliverMessage(nodeName, message));
         } else if (!isClosed) {
             Payload payload = context.network.encodeMessage(message);
             context.counters.kinds().countMessage(message, payload.getLength());
-            getPeer(peerName).getChannel(message.getTrafficClass()).submitPayload(payload);
+            getPeer(peerName).getChannel(message.getTrafficClass()).submitPayload(payload, isUrgent);
             if (isOverLimit() && isLimitCheckPending.compareAndSet(false, true)) {
                 context.loop.execute(this::enforceBacklogLimit);
             }
