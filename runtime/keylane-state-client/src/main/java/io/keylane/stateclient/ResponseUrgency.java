@@ -25,10 +25,6 @@ final class ResponseUrgency {
         return isUrgent;
     }
 
-    boolean hasUrgentBatch() {
-        return urgentBatchCount > 0;
-    }
-
     void addWaitingTasks(int count) {
         waitingTaskCount += count;
     }

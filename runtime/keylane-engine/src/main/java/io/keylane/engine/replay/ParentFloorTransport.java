@@ -13,7 +13,6 @@ import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.Transport;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * The transport of the tasks' reads after an unaligned checkpoint. Their first floor is the assignment's parent, which no shard has
@@ -34,23 +33,15 @@ public final class ParentFloorTransport implements Transport {
 
     @Override
     public void sendMessage(String nodeName, Message message) {
-        replaceFloor(message, part -> transport.sendMessage(nodeName, part));
-    }
-
-    @Override
-    public void sendMessageInBatch(String nodeName, Message message) {
-        replaceFloor(message, part -> transport.sendMessageInBatch(nodeName, part));
-    }
-
-    private void replaceFloor(Message message, Consumer<Message> sender) {
         if (message instanceof ReadRequest read && read.floor().equals(assignment.parent())) {
             groupReadsByFloor(read.reads())
-                    .forEach((floor, reads) ->
-                            sender.accept(new ReadRequest(read.client(), floor, reads.toByteArray())));
+                    .forEach((floor, reads) -> transport.sendMessage(
+                            nodeName, new ReadRequest(read.client(), floor, reads.toByteArray())));
         } else if (message instanceof ScanRequest scan && scan.floor().equals(assignment.parent())) {
-            sender.accept(scan.withClientAndFloor(scan.client(), assignment.getShardParent(scan.shard())));
+            transport.sendMessage(
+                    nodeName, scan.withClientAndFloor(scan.client(), assignment.getShardParent(scan.shard())));
         } else {
-            sender.accept(message);
+            transport.sendMessage(nodeName, message);
         }
     }
 

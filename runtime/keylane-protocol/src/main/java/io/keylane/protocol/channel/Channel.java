@@ -41,9 +41,7 @@ final class Channel {
     private final TrafficClass trafficClass;
     private final SendQueue queue;
     private final AtomicBoolean isFlushPending = new AtomicBoolean();
-    private final AtomicBoolean isBatchFlushPending = new AtomicBoolean();
-    private final Runnable flushAction = () -> flushSubmittedMessages(isFlushPending);
-    private final Runnable batchFlushAction = () -> flushSubmittedMessages(isBatchFlushPending);
+    private final Runnable flushAction = this::flushSubmittedMessages;
 
     /** There are several if both nodes connected at once, or while a silent connection is replaced. */
     private final List<Link> links = new ArrayList<>();
@@ -79,15 +77,10 @@ final class Channel {
     }
 
     /** Any thread may call it. All messages until the main loop flushes them share one write. */
-    void submitPayload(Payload payload, boolean isUrgent) {
+    void submitPayload(Payload payload) {
         queue.addPayload(payload);
-        if (isFlushPending.get()) {
-            return;
-        }
-        if (isUrgent && isFlushPending.compareAndSet(false, true)) {
+        if (!isFlushPending.get() && isFlushPending.compareAndSet(false, true)) {
             context.loop.execute(flushAction);
-        } else if (!isUrgent && isBatchFlushPending.compareAndSet(false, true)) {
-            context.loop.executeInBatch(batchFlushAction);
         }
     }
 
@@ -168,8 +161,8 @@ final class Channel {
         connectIfNeeded();
     }
 
-    private void flushSubmittedMessages(AtomicBoolean isPending) {
-        isPending.set(false);
+    private void flushSubmittedMessages() {
+        isFlushPending.set(false);
         if (!hasSession) {
             hasSession = true;
             disconnectedMillis = 0;

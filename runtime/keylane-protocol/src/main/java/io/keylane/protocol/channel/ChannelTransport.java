@@ -51,21 +51,12 @@ public final class ChannelTransport implements Transport {
 
     @Override
     public void sendMessage(String peerName, Message message) {
-        submitMessage(peerName, message, true);
-    }
-
-    @Override
-    public void sendMessageInBatch(String peerName, Message message) {
-        submitMessage(peerName, message, false);
-    }
-
-    private void submitMessage(String peerName, Message message, boolean isUrgent) {
         if (peerName.equals(nodeName)) {
             context.loop.execute(() -> deliverMessage(nodeName, message));
         } else if (!isClosed) {
             Payload payload = context.network.encodeMessage(message);
             context.counters.kinds().countMessage(message, payload.getLength());
-            getPeer(peerName).getChannel(message.getTrafficClass()).submitPayload(payload, isUrgent);
+            getPeer(peerName).getChannel(message.getTrafficClass()).submitPayload(payload);
             if (isOverLimit() && isLimitCheckPending.compareAndSet(false, true)) {
                 context.loop.execute(this::enforceBacklogLimit);
             }

@@ -26,14 +26,6 @@ public interface Transport {
      */
     void sendMessage(String nodeName, Message message);
 
-    /**
-     * Like {@link #sendMessage}, but the message may wait for the main loop's {@linkplain EventLoop#executeInBatch next batch}. The
-     * messages of all threads then share a wake-up and a packet.
-     */
-    default void sendMessageInBatch(String nodeName, Message message) {
-        sendMessage(nodeName, message);
-    }
-
     /** Returns the size of the queued and unacknowledged messages. An acknowledgment may take 300 ms below 1 MiB. */
     long getBacklogBytes(String nodeName, TrafficClass trafficClass);
 
