@@ -11,6 +11,9 @@ final class ProgressCurve {
     /** Arrivals that are less than this apart belong to one burst, typically one commit. */
     private static final long BURST_GAP_MICROS = 50_000;
 
+    /** A burst that exceeds the gaps around it by this factor consists of many frequent commits, and needs no alignment. */
+    private static final int MAX_BURST_GAP_RATIO = 4;
+
     record Arrival(long epochMicros, long eventCount) {}
 
     record Interval(long startEpochMicros, long endEpochMicros, long eventCount) {
@@ -88,7 +91,10 @@ final class ProgressCurve {
         }
         Interval total = getTotalInterval();
         long burstMicros = points.get(last).epochMicros() - points.get(first).epochMicros();
-        if (burstMicros * 10 > total.endEpochMicros() - total.startEpochMicros()) {
+        long gapMicros =
+                Math.max(first > 0 ? getGapBefore(first) : 0, last + 1 < points.size() ? getGapBefore(last + 1) : 0);
+        if (burstMicros > MAX_BURST_GAP_RATIO * gapMicros
+                || burstMicros * 10 > total.endEpochMicros() - total.startEpochMicros()) {
             return points.get(index);
         }
         if (last == points.size() - 1 && first > 0) {

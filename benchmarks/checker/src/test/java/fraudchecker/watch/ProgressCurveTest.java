@@ -24,6 +24,15 @@ class ProgressCurveTest {
     }
 
     @Test
+    void measuresExactRateFromFrequentCommitsWithRareGaps() {
+        // A commit every 40 ms, of which two around the end of the first tenth are 20 ms late.
+        List<Arrival> arrivals = LongStream.range(0, 1000)
+                .mapToObj(commit -> new Arrival(commit * 40_000 + (commit == 60 || commit == 140 ? 20_000 : 0), 40))
+                .toList();
+        assertEquals(1000, new ProgressCurve(arrivals).getSteadyInterval().getEventsPerSecond());
+    }
+
+    @Test
     void trimsContinuousOutput() {
         List<Arrival> arrivals = LongStream.range(0, 1000)
                 .mapToObj(poll -> new Arrival(poll * 1000, 5))
