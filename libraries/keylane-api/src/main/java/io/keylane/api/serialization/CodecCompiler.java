@@ -168,7 +168,8 @@ final class CodecCompiler {
             encoder = foldArguments(encoder, filterArguments(codec.encoder(), 0, accessor));
             decoder = foldArguments(decoder, index, codec.decoder());
             formats.addFirst(component.getName() + ":" + codec.format());
-            isImmutable &= codec.isImmutable();
+            isImmutable &= codec.isImmutable()
+                    || (component.getType().isArray() && component.isAnnotationPresent(Unmodified.class));
         }
         enclosingRecords.remove(recordClass);
         String format = "record(" + String.join(",", formats) + ")";

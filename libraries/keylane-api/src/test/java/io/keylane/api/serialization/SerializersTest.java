@@ -157,6 +157,18 @@ class SerializersTest {
     }
 
     @Test
+    void acceptsUnmodifiedOnlyForArraysAndKeepsTheirFormat() {
+        record Plain(long[] values) {}
+        record Annotated(@Unmodified long[] values) {}
+        record AnnotatedList(@Unmodified List<Long> values) {}
+
+        assertThat(Serializers.forRecord(Annotated.class).isImmutable()).isTrue();
+        assertThat(Serializers.forRecord(AnnotatedList.class).isImmutable()).isFalse();
+        assertThat(Serializers.forRecord(Annotated.class).getValueFormat())
+                .isEqualTo(Serializers.forRecord(Plain.class).getValueFormat());
+    }
+
+    @Test
     void declaresBuiltInSerializersLossless() {
         assertThat(List.of(LEAF, TREE, Serializers.STRING, Serializers.BYTES)).allMatch(Serializer::isLossless);
     }

@@ -6,6 +6,7 @@ import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
+import io.keylane.api.state.ValueState;
 import io.keylane.api.temporal.OrderingFunction;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
@@ -27,7 +28,8 @@ public final class KeyedOperator {
             Serializer<V> valueSerializer,
             @Nullable Serializer<?> mapKeySerializer,
             TtlHistory ttl,
-            MissedInput missedInput) {
+            MissedInput missedInput,
+            @Nullable RecentValue<V> recentValue) {
         @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
         Serializer<Object> getMapKeySerializer() {
             return (Serializer<Object>) Objects.requireNonNull(mapKeySerializer);
@@ -121,12 +123,14 @@ public final class KeyedOperator {
 
     private static <V> BoundState<V> bindState(StateCatalog catalog, String operatorName, State<V> state) {
         int stateId = catalog.getStateId(operatorName, state.getName());
+        Serializer<V> valueSerializer = catalog.bindSerializer(stateId, state.getValueSerializer());
         return new BoundState<>(
                 state,
                 stateId,
-                catalog.bindSerializer(stateId, state.getValueSerializer()),
+                valueSerializer,
                 state instanceof MapState<?, ?> map ? catalog.bindMapKeySerializer(stateId, map) : null,
                 catalog.schemas().get(stateId).resolveTtlHistory(),
-                catalog.schemas().get(stateId).resolveMissedInput());
+                catalog.schemas().get(stateId).resolveMissedInput(),
+                state instanceof ValueState<V> ? RecentValue.createIfShareable(valueSerializer) : null);
     }
 }

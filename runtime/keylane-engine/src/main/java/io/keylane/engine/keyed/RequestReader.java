@@ -18,6 +18,7 @@ import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.keyed.KeyedOperator.BoundState;
+import io.keylane.protocol.MissedInput;
 import io.keylane.protocol.TtlHistory;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.Map;
@@ -26,6 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The reader that a function's body receives. It is bound to one invocation at a time. */
 class RequestReader implements StateReader {
+    /** Stands for the entries of processing-time timers, which belong to no state. */
+    private static final BoundState<byte[]> TIMER_STATE = new BoundState<>(
+            ValueState.declare("timers", Serializers.BYTES),
+            -1,
+            Serializers.BYTES,
+            null,
+            TtlHistory.UNCHANGED,
+            MissedInput.NONE,
+            null);
+
     final StateLoader loader;
     final FunctionServices services;
     final ByteWriter keyWriter = new ByteWriter();
@@ -51,6 +62,8 @@ class RequestReader implements StateReader {
             key.valueState = bound;
             key.valueKey = keyWriter.toByteArray();
             key.valueKeyHash = StateCache.hashKey(keyWriter.getArray(), 0, keyWriter.getSize());
+        } else {
+            key.isHot = true;
         }
         return requestEntry(bound, key.valueKey, key.valueKeyHash);
     }
@@ -143,12 +156,7 @@ class RequestReader implements StateReader {
     /** Requests the entry of a processing-time timer, which is absent if the timer has fired or was deleted. */
     final StateFuture<byte[]> readProcessingTimer(Timer timer) {
         writeTimerKey(timer.timeMillis(), timer.tag(), TimeDomain.PROCESSING_TIME);
-        return loader.requestEntry(
-                getInvocation(),
-                activeCall.findWriteSet(),
-                keyWriter.toByteArray(),
-                Serializers.BYTES,
-                TtlHistory.UNCHANGED);
+        return loader.requestEntry(getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), TIMER_STATE);
     }
 
     final Invocation getInvocation() {
@@ -195,8 +203,7 @@ class RequestReader implements StateReader {
         if (invocation.isCallbackRunning && !invocation.isShadow) {
             readLimit.countRead(invocation);
         }
-        return loader.requestEntry(
-                invocation, activeCall.findWriteSet(), storageKey, hash, state.valueSerializer(), state.ttl());
+        return loader.requestEntry(invocation, activeCall.findWriteSet(), storageKey, hash, state);
     }
 
     private void checkOutsideHandler() {

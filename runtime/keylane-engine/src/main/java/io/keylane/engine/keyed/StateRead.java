@@ -1,8 +1,7 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
-import io.keylane.protocol.TtlHistory;
+import io.keylane.engine.keyed.KeyedOperator.BoundState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ final class StateRead<V> implements StateFuture<V> {
     final Invocation invocation;
     final byte[] key;
     final int hash;
-    final TtlHistory ttl;
+    final BoundState<V> state;
     final @Nullable StateRead<?> previousRead;
     Status status = Status.REQUESTED;
 
@@ -41,16 +40,15 @@ final class StateRead<V> implements StateFuture<V> {
     byte @Nullable [] writtenCell;
 
     private final StateLoader loader;
-    private final Serializer<V> serializer;
+
     private final int callbackCountAtRequest;
 
-    StateRead(
-            StateLoader loader, Invocation invocation, byte[] key, int hash, Serializer<V> serializer, TtlHistory ttl) {
-        this.ttl = ttl;
+    StateRead(StateLoader loader, Invocation invocation, byte[] key, int hash, BoundState<V> state) {
+        this.state = state;
         this.loader = loader;
         this.invocation = invocation;
         this.key = key;
-        this.serializer = serializer;
+
         this.hash = hash;
 
         previousRead = invocation.lastRead;
@@ -62,7 +60,7 @@ final class StateRead<V> implements StateFuture<V> {
         if (!invocation.isCallbackRunning || invocation.callbackCount == callbackCountAtRequest) {
             throw createEarlyAccessException();
         }
-        return loader.resolveValue(this, serializer);
+        return loader.resolveValue(this);
     }
 
     /** Returns whether a callback has requested this read. */

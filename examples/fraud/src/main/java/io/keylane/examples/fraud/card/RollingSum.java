@@ -1,13 +1,14 @@
 package io.keylane.examples.fraud.card;
 
+import io.keylane.api.serialization.Unmodified;
 import java.util.Arrays;
 
 /**
  * A sum over the most recent time buckets of a card's clock. Most cards use few buckets, so only those are stored.
  *
- * @param buckets pairs of a bucket's age (0 for the bucket of the clock) and its sum; never modified
+ * @param buckets pairs of a bucket's age (0 for the bucket of the clock) and its sum
  */
-record RollingSum(long[] buckets) {
+record RollingSum(@Unmodified long[] buckets) {
     static final RollingSum EMPTY = new RollingSum(new long[0]);
 
     /** The size and number of the buckets. */
