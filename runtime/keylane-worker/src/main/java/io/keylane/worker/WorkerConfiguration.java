@@ -127,7 +127,7 @@ public final class WorkerConfiguration {
     public static final Setting<Duration> PREFETCH_WINDOW = new Setting<>(
             "worker.prefetch-window",
             DEFAULT_LIMITS.prefetchWindowNanos() / 1_000_000 + "ms",
-            "The longest time for which a task batches records while their reads are in flight. Just above the usual read latency, it saves CPU and adds no latency.",
+            "The longest time for which a task batches records while their reads are in flight. The batching ends earlier, after 2.5 times the delay of hedged reads.",
             SettingParsers.createDurationParser("0", "1s"));
 
     public static final Setting<Duration> MAX_DRAIN_TIME = new Setting<>(
