@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochKind;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.StorageMessage.ReadRequest;
+import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
@@ -94,14 +98,28 @@ class LaneLookupScenarioTest extends Scenario {
 
     /** The tasks evict all that they may, so each commit that they learn of raises their read floors. */
     @Test
-    void servesLookupsBesideFullCaches() {
+    void servesLookupsBesideFullCachesWhileRecordIsLate() {
         startJobWithSmallCaches();
+        List<CheckpointId> floors = new ArrayList<>();
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (message instanceof ReadRequest read) {
+                floors.add(read.floor());
+            } else if (message instanceof ScanRequest scan) {
+                floors.add(scan.floor());
+            }
+            return message;
+        });
+        Runnable deliverReports = holdMessages((receiverName, message) -> message instanceof WorkerReport);
+        runWithInput(Duration.ofMillis(400));
 
-        for (int step = 0; step < 40; step++) {
-            var lookup = reader.startLookup();
-            runWithInputUntil(lookup::isDone);
-            assertThat(lookup).as("step=%d", step).isCompleted();
-        }
+        var lookup = reader.startLookup();
+        runWithInput(Duration.ofMillis(200));
+
+        assertThat(lookup).isCompleted();
+        CheckpointId recorded = cluster.getJobRecord().recoveryPoint().getHighestCommit();
+        assertThat(floors).isNotEmpty().noneMatch(floor -> floor.isAfter(recorded));
+        deliverReports.run();
+        cluster.waitUntilCaughtUp();
     }
 
     @Test
