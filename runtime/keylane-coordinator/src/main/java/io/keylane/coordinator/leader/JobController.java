@@ -19,7 +19,7 @@ import io.keylane.coordinator.leader.membership.WorkerMessenger;
 import io.keylane.coordinator.leader.membership.WorkerRegistry;
 import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.leader.seal.AttemptSeal;
-import io.keylane.coordinator.leader.seal.SealRequests;
+import io.keylane.coordinator.leader.seal.SealScheduler;
 import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
@@ -61,9 +61,6 @@ final class JobController {
     /** The command that restores a job from its backup has the partitions and formats twice. */
     private static final int MAX_START_BYTES = ReplicatedLog.MAX_COMMAND_BYTES * 2 / 5;
 
-    /** If all workers are lost and no command waits, they have this time to return to their attempt. */
-    private static final Duration SEAL_DELAY = Duration.ofSeconds(2);
-
     final String jobName;
     final WorkerRegistry workers;
     final AttemptScheduler scheduler;
@@ -74,8 +71,8 @@ final class JobController {
     final JobBackups backups;
     final ShardMonitor shards;
     final IncidentRecorder incidents;
-    final AttemptSeal seal;
-    final SealRequests sealRequests;
+    final AttemptSeal recovery;
+    final SealScheduler seals;
     final CommittedOffsets committedOffsets = new CommittedOffsets();
 
     /** Is completed by the leader, which drops this controller with the job. */
@@ -106,9 +103,6 @@ final class JobController {
     /** Until this time of the main loop, a gateway subscribes to the job. */
     private long lookupDeadlineNanos;
 
-    /** When the attempt last had all its workers. */
-    private long intactNanos;
-
     /** {@code isImportRequested} also covers an import whose job is not yet created. */
     JobController(LeaderContext context, StorageRegistry storage, String jobName, BooleanSupplier isImportRequested) {
         this.isImportRequested = isImportRequested;
@@ -120,10 +114,9 @@ final class JobController {
         this.workers = new WorkerRegistry(context);
         this.scheduler = new AttemptScheduler(context, workers, storage);
         this.pins = new PinLeases(context);
-        this.seal = new AttemptSeal(context, storage);
-        this.sealRequests = new SealRequests(context.clock);
+        this.recovery = new AttemptSeal(context, storage);
+        this.seals = new SealScheduler(context.clock, storage, workers);
         this.recorder = new LaneRecorder(context);
-        this.intactNanos = context.clock.getNanos();
 
         this.interval = new CheckpointInterval(context.settings.checkpoints());
         this.scheduledIntervalNanos = interval.getNanos();
@@ -195,26 +188,8 @@ final class JobController {
         return result;
     }
 
-    /**
-     * Precedes an answer with the recovery point of an attempt that has lost a worker, or that {@code isEnded} by the caller. Commands repeat a
-     * request after the {@link IllegalStateException}.
-     */
-    void requireSeal(boolean isEnded) {
-        JobRecord job = findJob();
-        if (job == null || job.lifecycle() instanceof Lifecycle.LogLost) {
-            return;
-        }
-        if (isEnded || job.hasSeal() || workers.findLostWorker(job.attempt()) != null) {
-            sealRequests.addRequest(job);
-        }
-        if (sealRequests.isPending(job) && !sealRequests.isOverdue(job)) {
-            throw new IllegalStateException(
-                    "The leader is recovering the last commits of job='%s' from the storage nodes".formatted(jobName));
-        }
-    }
-
     void handleSealResponse(String nodeName, SealMessage response) {
-        if (seal.handleResponse(nodeName, response)) {
+        if (recovery.handleResponse(nodeName, response)) {
             update();
         }
     }
@@ -340,8 +315,7 @@ final class JobController {
             departedWorkers.forEach(session -> incidents.recordDeparture(session, job));
             scheduler.exclusions.updateExclusions(job, getTracker(job));
             pins.refuseRequests(job, !workers.getAdmitted().isEmpty());
-            intactNanos = workers.findLostWorker(job.attempt()) == null ? context.clock.getNanos() : intactNanos;
-            seal.update(job);
+            recovery.update(job);
             recorder.completeRequests(job);
             if (updateSchedule(job)) {
                 broadcastDirectives(job);
@@ -349,7 +323,7 @@ final class JobController {
         }
         long revision = job == null ? 0 : job.revision();
         if (revision != proposedRevision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal())) {
-            Change change = job == null ? planCreation() : prependSeal(job, planChange(job));
+            Change change = job == null ? planCreation() : seals.prependSeal(job, planChange(job));
             if (change != null && !mayHideRecordChange(change)) {
                 proposedRevision = revision;
                 proposalNanos = context.clock.getNanos();
@@ -371,7 +345,7 @@ final class JobController {
     /** Returns whether the lanes have just got a schedule or a cut. */
     private boolean updateSchedule(JobRecord job) {
         boolean canTryCut = recorder.updateCuts(job, getTracker(job), pins.hasRequest());
-        if (!job.permitsLaneCommits() || needsJobWideEpoch(job) || !canTryCut) {
+        if (!job.permitsLaneCommits() || !job.lifecycle().isActive() || needsJobWideEpoch(job) || !canTryCut) {
             recorder.withdrawSchedule(getTracker(job));
             return false;
         }
@@ -380,18 +354,6 @@ final class JobController {
                 getTracker(job),
                 interval.getNanos(),
                 lookupDeadlineNanos - context.environment.getMainLoop().getNanos() > 0);
-    }
-
-    /** The next update derives {@code change} again, from the result of the seal. */
-    private @Nullable Change prependSeal(JobRecord job, @Nullable Change change) {
-        return change instanceof Change.JobUpdate update && update.needsSeal() && job.mayHaveUnrecordedCommits()
-                ? planSeal(job)
-                : change;
-    }
-
-    /** A seal in a log with lost entries would refuse the backup that has them. */
-    private @Nullable Change planSeal(JobRecord job) {
-        return storage.hasHeardBackupHolders(job) ? new Change.StartSeal() : null;
     }
 
     private boolean mayHideRecordChange(Change change) {
@@ -447,7 +409,7 @@ final class JobController {
                     () -> planLogLoss(job, checkpoints),
                     incidents::planChange,
                     this::planDeletion,
-                    () -> mayAdvance ? seal.planFinish(job, checkpoints) : null,
+                    () -> mayAdvance ? recovery.planFinish(job, checkpoints) : null,
                     () -> mayAdvance ? placements.planPlacement(job) : null,
                     () -> pins.planChange(job),
                     () -> scheduler.planLossRecord(job));
@@ -458,15 +420,14 @@ final class JobController {
                 () -> scheduler.planFailure(job, checkpoints),
                 incidents::planChange,
                 this::planDeletion,
-                () -> planRequestedSeal(job),
+                () -> seals.planSeal(job, hasWaitingCommand()),
                 () -> edits.hasEditor() ? null : skips.planSkip(job),
                 () -> needsRenewedStop(job) ? planRenewedStop(job) : null,
                 () -> edits.planEdit(job, checkpoints),
                 () -> planStopOfBlockedReplay(job, checkpoints),
                 () -> planStopAfterSeal(job, checkpoints),
                 () -> edits.isHoldingAttempt(job)
-                                || ((job.lifecycle() instanceof Lifecycle.StoppedForImport
-                                                || sealRequests.hasRequest(job))
+                                || ((job.lifecycle() instanceof Lifecycle.StoppedForImport || seals.isReplaced(job))
                                         && isImportRequested.getAsBoolean())
                         ? null
                         : scheduler.planAttempt(job, checkpoints, isStopRequested()),
@@ -494,19 +455,12 @@ final class JobController {
         return null;
     }
 
-    /** Without another worker, no next attempt asks for the seal. */
-    private @Nullable Change planRequestedSeal(JobRecord job) {
-        if (!job.permitsLaneCommits()) {
-            return null;
-        }
-        boolean isAwaited = recorder.hasRequest()
+    private boolean hasWaitingCommand() {
+        return recorder.hasRequest()
                 || pins.hasRequest()
                 || stopRequests.hasRequest()
                 || edits.hasEditor()
                 || isImportRequested.getAsBoolean();
-        boolean isDue = workers.findLostWorker(job.attempt()) != null
-                && (isAwaited || context.clock.hasElapsed(intactNanos, SEAL_DELAY));
-        return isDue || sealRequests.hasRequest(job) ? planSeal(job) : null;
     }
 
     /** If the seal has found further epochs, the next attempt takes the last checkpoint. */

@@ -333,8 +333,8 @@ public final class Leader implements MessageHandler {
                 || (controller != null && job != null && controller.backups.isRestoring(job))) {
             throw new IllegalStateException("The coordinators are restoring lost log entries from the storage nodes");
         }
-        if (controller != null) {
-            controller.requireSeal(isFinal);
+        if (controller != null && job != null) {
+            controller.seals.requireSeal(job, isFinal);
         }
         OutputResponse output = controller == null || job == null
                 ? OutputResponse.NO_JOB
@@ -428,7 +428,7 @@ public final class Leader implements MessageHandler {
 
     public PinnedCheckpoint describeCheckpoint(@Nullable String jobName) {
         JobController controller = controllers.requireController(jobName);
-        controller.requireSeal(false);
+        controller.seals.requireSeal(getJob(controller), false);
         return PinLeases.describeCheckpoint(getJob(controller));
     }
 

@@ -158,7 +158,7 @@ final class StatusReporter {
                         : publishedEpoch,
                 pendingEpochs,
                 job.isImported(),
-                job.lifecycle() instanceof Lifecycle.LogLost || controller.sealRequests.isOverdue(job),
+                job.lifecycle() instanceof Lifecycle.LogLost || controller.seals.isOverdue(job),
                 List.of(),
                 !point.isAligned(),
                 job.isReplayBlocked());
@@ -218,10 +218,10 @@ final class StatusReporter {
         if (controller.backups.isAwaitingBackup(job)) {
             return new Condition(
                     JobState.STARTING, "Waiting for the storage nodes that may have a newer backup of the job");
-        } else if (controller.seal.hasWaited(context.timeouts.disconnect())) {
+        } else if (controller.recovery.hasWaited(context.timeouts.disconnect())) {
             return new Condition(
                     JobState.RESTARTING,
-                    "The recovery of the last commits waits for " + controller.seal.describeWait());
+                    "The recovery of the last commits waits for " + controller.recovery.describeWait());
         } else if (controller.edits.hasEditor()) {
             return new Condition(JobState.RESTARTING, "A command is changing the stored state");
         } else if (job.attempt().workers().isEmpty()) {
