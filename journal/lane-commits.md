@@ -26,7 +26,8 @@ Decision 4 of [lanes](lanes.md) seals only the moved lane. That needs a fence pe
 
 **Built instead:** the leader seals all lanes, and starts a [continuation](local-recovery.md) from the result. Survivors keep their tasks, treat adopted epochs as durable, and restage the later ones.
 Those keep their kind and commit record, and only Raft commits them until the continuation's first checkpoint. This pauses the survivors for two more Raft entries and three round trips to storage.
-`SlowMachinesScenarioTest` still shows them less than 220 ms behind during a move, its limit from before. The gap was not measured on separate machines.
+`SlowMachinesScenarioTest` still shows them less than 220 ms behind during a move, its limit from before. In a chaos run on four busy cores, nine seals took 15 to 129 ms from their first entry to their second.
+The gap was not measured on separate machines.
 
 A move now also works directly after a change of leader, because the moved lane's acknowledgment comes from the recovery point.
 
@@ -45,6 +46,21 @@ A move now also works directly after a change of leader, because the moved lane'
 The aim was 1,000. The rest is the heartbeat of 100 ms, on which the 400 ms and 1.5 s of the failure detector depend; it was not changed.
 A routine record is not broadcast, which saves a computed 392 messages per second. A lane repeats its unrecorded acknowledgments only in each fifth report.
 
+## The adaptive interval
+
+Phases were counted back from an acknowledgment's arrival at the leader, which a lane now sends only with its heartbeat. They now count from each lane's own trigger.
+
+The interval followed the 99th percentile of the **median** worker's phases. Without the wait for the leader, that stayed within the budget, and the interval grew to 89 ms while the p99 of all scores missed its target.
+Each epoch now samples another worker, so the percentile is one over all output. `benchmarks/simulate --set=checkpoint.mode=elastic`, one run each:
+
+| Sample | Epochs per second | p50 / p99, ms |
+|---|---|---|
+| The median worker | 11 | 187 / 325 |
+| The median worker, with a fixed interval of 30 ms | 33 | 149 / 305 |
+| Each worker in turn; this later build also pulls sections | 32 | 145 / 302 |
+
+One slow worker among a few now shortens the interval for all, as with aligned checkpoints. That cost in CPU time was not measured.
+
 ## What a listing promises
 
 `keylane checkpoints` raises a report number, waits for each lane's answer, and returns once the record covers their commits. A lane that does not answer is sealed when it counts as lost.
@@ -57,7 +73,17 @@ The time of a record follows the output, so `keylane chaos` cannot compare the t
 `LaneObserver` derives each lane's commits from the staged segments and the acknowledgments on the network. Output, applied segments and commit notices must not exceed them, and each seal must keep them.
 When Raft records a vector, the model steps through consistent vectors up to it, so each state that a replica has applied is compared.
 
-RESULTS
+| Run | Seeds | Seals that adopted epochs | Moves | Violations |
+|---|---|---|---|---|
+| `runElasticSeed` | 0 to 1,000 | 563 | | 0 |
+| `runExtendedSeed` | 0 to 149 | 70 | | 0 |
+| `runLocalRecoverySeed` | 0 to 700 | 899 | 435 | 0 |
+| `runAutoModeSeed` | 0 to 300 | 243 | 128 | 0 |
+
+These ran on the builds that turned each part on, and found no bug of the protocol. Two came from reading the code:
+
+- A live worker capped an adopted epoch at its own durable one, so a failed job kept committed output until its next attempt. It now publishes it.
+- An import's first check could seal a job with a lost worker, which then got no attempt until the import's end. Only the last step holds it now.
 
 `SealPlantedBugTest` has six simplifications, each with a scripted scenario: the recorded epoch, one answer, unverified answers, no tail copy, only the first shard, and adopted `JOB_WIDE` epochs.
 

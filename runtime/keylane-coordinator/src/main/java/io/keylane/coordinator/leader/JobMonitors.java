@@ -92,9 +92,9 @@ final class JobMonitors {
         getPhases(report.jobName()).handleReport(workerName, report, (timeline, phases) -> {
             JobMonitor monitor = getMonitor(report.jobName());
             if (job != null && job.recoveryPoint().vector() != null) {
-                // Neither a slow worker nor its backlog delays the output of the others.
+                // A slow worker delays only its own share of the output, and so does its backlog.
                 controller.interval.recordCheckpoint(
-                        timeline.computeMedianPhases(),
+                        timeline.sampleWorkerPhases(),
                         2 * monitor.listLaggingWorkers().size()
                                 >= job.attempt().workers().size());
             } else {

@@ -98,14 +98,12 @@ public final class CheckpointTimeline {
                         lastPublisher));
     }
 
-    /** Returns the phases of the worker whose output became visible after the median time. */
-    public List<PhaseDuration> computeMedianPhases() {
-        List<String> workerNames = timesByWorker.keySet().stream()
-                .sorted(Comparator.comparingLong(name -> getEndMicros(name, EpochTimes::visibleMicros)))
-                .toList();
-        String medianName = workerNames.get(workerNames.size() / 2);
+    /** Returns the phases of one worker. Each has its turn, so that a percentile over epochs is one over the output of all. */
+    public List<PhaseDuration> sampleWorkerPhases() {
+        String workerName = List.copyOf(timesByWorker.keySet())
+                .get(Math.floorMod(getCheckpoint().epoch(), timesByWorker.size()));
         return Arrays.stream(CheckpointPhase.values())
-                .map(phase -> new PhaseDuration(phase, getWorkerMicros(medianName, phase), medianName))
+                .map(phase -> new PhaseDuration(phase, getWorkerMicros(workerName, phase), workerName))
                 .toList();
     }
 
