@@ -30,6 +30,11 @@ class ElasticSimulationTest {
         Seeds.runSeeds(SEED_COUNT / 5, RandomRun::runExactLookupSeed);
     }
 
+    @Test
+    void listsAllVisibleOutputUnderRandomFaults() {
+        Seeds.runSeeds(SEED_COUNT / 10, RandomRun::runListingSeed);
+    }
+
     /** This seed starved the replay of the exchange logs. */
     @Test
     void completesReplayWithoutStarvation() {

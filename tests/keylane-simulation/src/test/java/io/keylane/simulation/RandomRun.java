@@ -5,6 +5,7 @@ import static io.keylane.engine.model.Choices.chooseOne;
 import io.keylane.coordinator.CheckpointMode;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.simulation.cluster.CheckpointLister;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.simulation.cluster.StorageHost;
@@ -160,6 +161,21 @@ public final class RandomRun {
             cluster.getSimulation().schedule(delayNanos, reader.get()::rejectAppliedOffsets);
         });
         recovered.waitUntil(() -> !reader.get().runLookup().isCompletedExceptionally(), "a lookup succeeds");
+    }
+
+    /** Lists the checkpoints throughout an elastic run. Odd seeds have local recovery. */
+    public static void runListingSeed(long seed) {
+        AtomicReference<CheckpointLister> lister = new AtomicReference<>();
+        Set<Option> options = EnumSet.of(Option.ELASTIC_CHECKPOINTS);
+        if (seed % 2 == 1) {
+            options.add(Option.LOCAL_RECOVERY);
+        }
+        TestCluster recovered = runCluster(seed, options, cluster -> {
+            lister.set(new CheckpointLister(cluster));
+            lister.get().startRequests();
+        });
+        int answerCount = lister.get().getAnswerCount();
+        recovered.waitUntil(() -> lister.get().getAnswerCount() > answerCount, "a listing succeeds");
     }
 
     /** Adds the production store, lost log entries or stalled disks to {@code fixedOptions} if {@code remainder} is 1, 2 or 3. */

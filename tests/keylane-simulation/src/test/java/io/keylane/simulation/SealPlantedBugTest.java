@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Named.named;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -61,6 +62,13 @@ class SealPlantedBugTest {
             throws Exception {
         MutantRuns.assertScenarioFails(
                 LaneCommitScenarioTest.class, scenarioName, List.of(mutation), promisePattern, outputDirectory);
+    }
+
+    @Test
+    void detectsListingWithoutFreshReports(@TempDir Path outputDirectory) throws Exception {
+        var mutation = new Mutation(
+                "coordinator.leader.checkpoint.LaneRecorder", "lane.reportNumber >= request.reportNumber", "true");
+        MutantRuns.assertViolation("runListingSeed", List.of(mutation), "P3: .*listing.*", outputDirectory);
     }
 
     private static Arguments createCase(String name, String scenarioName, String promisePattern, Mutation mutation) {

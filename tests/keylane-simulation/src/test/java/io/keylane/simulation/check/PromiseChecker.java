@@ -7,6 +7,7 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.engine.model.InputGenerator;
+import io.keylane.engine.model.InputRecord;
 import io.keylane.engine.model.JobModel;
 import io.keylane.engine.model.Observation;
 import io.keylane.engine.model.Program;
@@ -67,6 +68,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     /** Null unless lanes may commit. */
     private @Nullable LaneObserver lanes;
 
+    private final Map<Integer, Long> highestVisibleOffsets = new HashMap<>();
     private int adoptingSealCount;
     private CheckpointId completed = CheckpointId.INITIAL;
     private int unalignedRecoveryCount;
@@ -235,6 +237,18 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
 
     public void checkVisibleOutputs(List<Observation> observations) {
         outputs.checkVisibleOutputs(observations);
+        for (Observation observation : observations) {
+            // The records that a chain derives from timers have higher partitions.
+            if (observation.cause() instanceof InputRecord record
+                    && record.partition() < job.recoveryPoint().positions().size()) {
+                highestVisibleOffsets.merge(record.partition(), record.offset(), Math::max);
+            }
+        }
+    }
+
+    /** Returns, by partition, the highest offset of a record that has visible output. */
+    public Map<Integer, Long> getHighestVisibleOffsets() {
+        return new TreeMap<>(highestVisibleOffsets);
     }
 
     /** Checks the entries that {@code holder} has for one shard at {@code checkpoint}. */
