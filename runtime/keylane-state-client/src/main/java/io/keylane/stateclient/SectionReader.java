@@ -10,6 +10,7 @@ import io.keylane.protocol.message.StorageMessage.SectionRequest;
 import io.keylane.protocol.message.StorageMessage.SectionResponse;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,6 +70,8 @@ public final class SectionReader {
     private final Receiver receiver;
     private final ReplicaSelector selector;
     private final RequestTable<ReplicaSet> table;
+    private final BitSet excludedSenders = new BitSet();
+    private Placement placement;
     private List<ReplicaSet> replicaSets = List.of();
     private EventLoop.@Nullable ScheduledAction timer;
 
@@ -83,7 +86,9 @@ public final class SectionReader {
         selector = new ReplicaSelector(context, placement);
         // The requests of an earlier placement may still be open.
         table = new RequestTable<>(context, selector, 4 * firstShards.length, this::sendRequest);
-        updatePlacement(placement);
+        this.placement = placement;
+        excludedSenders.set(receiverIndex);
+        groupSenders();
     }
 
     public void start() {
@@ -120,11 +125,10 @@ public final class SectionReader {
         table.flushRequests(nowNanos);
     }
 
-    /** Lets the replicas serve the local lane's sections through {@code epoch} at once. */
-    public void announceCommit(long epoch) {
+    /** Lets the replicas serve the local lane's sections through {@code commit} at once. */
+    public void announceCommit(CheckpointId commit) {
         int shard = firstShards[receiverIndex];
-        var notice = new StorageMessage.CommitNotice(
-                context.client(), shard, new CheckpointId(context.client().attempt(), epoch));
+        var notice = new StorageMessage.CommitNotice(context.client(), shard, commit);
         for (int replicaIndex = 0; replicaIndex < Placement.REPLICA_COUNT; replicaIndex++) {
             context.transport()
                     .sendMessage(
@@ -142,15 +146,34 @@ public final class SectionReader {
         table.handleSessionReset(nodeName);
     }
 
-    public void updatePlacement(Placement placement) {
-        selector.updatePlacement(placement);
+    public void updatePlacement(Placement newPlacement) {
+        placement = newPlacement;
+        selector.updatePlacement(newPlacement);
+        groupSenders();
+    }
+
+    /** Ends the requests for the sender's sections. */
+    public void removeSender(int senderIndex) {
+        excludedSenders.set(senderIndex);
+        groupSenders();
+    }
+
+    public void close() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+        table.cancelTimer();
+    }
+
+    private void groupSenders() {
         Map<Set<Integer>, List<Integer>> sendersByNodes = new LinkedHashMap<>();
         for (int senderIndex = 0; senderIndex < firstShards.length; senderIndex++) {
             int shard = firstShards[senderIndex];
             Set<Integer> nodes = IntStream.range(0, Placement.REPLICA_COUNT)
                     .mapToObj(replicaIndex -> placement.getReplica(shard, replicaIndex))
                     .collect(Collectors.toSet());
-            if (senderIndex != receiverIndex) {
+            if (!excludedSenders.get(senderIndex)) {
                 sendersByNodes
                         .computeIfAbsent(nodes, unused -> new ArrayList<>())
                         .add(senderIndex);
@@ -164,14 +187,6 @@ public final class SectionReader {
                         .orElseGet(() ->
                                 new ReplicaSet(senderIndexes, context.loop().getNanos())))
                 .toList();
-    }
-
-    public void close() {
-        if (timer != null) {
-            timer.cancel();
-            timer = null;
-        }
-        table.cancelTimer();
     }
 
     private void handleTick() {
@@ -197,7 +212,7 @@ public final class SectionReader {
     }
 
     private void pollReplicaSet(ReplicaSet replicaSet, long nowNanos) {
-        if (!table.isFull()) {
+        if (!table.isFull() && replicaSets.contains(replicaSet)) {
             replicaSet.isPolling = true;
             replicaSet.pollNanos = nowNanos;
             table.startRequest(firstShards[selectRoutingSender(replicaSet)], replicaSet, nowNanos);
@@ -209,10 +224,9 @@ public final class SectionReader {
         return replicaSet.senderIndexes.get(receiverIndex % replicaSet.senderIndexes.size());
     }
 
-    /** A repetition has the current positions. That of an earlier placement has only the shard by which it is routed, so that it can end. */
+    /** A repetition has the current positions. That of a former set has none, so that it can end. */
     private void sendRequest(int nodeId, long requestId, ReplicaSet replicaSet) {
-        List<Integer> senderIndexes =
-                replicaSets.contains(replicaSet) ? replicaSet.senderIndexes : List.of(selectRoutingSender(replicaSet));
+        List<Integer> senderIndexes = replicaSets.contains(replicaSet) ? replicaSet.senderIndexes : List.of();
         List<SectionPosition> positions =
                 senderIndexes.stream().map(this::createPosition).toList();
         context.transport()

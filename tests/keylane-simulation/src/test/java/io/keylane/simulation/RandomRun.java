@@ -95,11 +95,14 @@ public final class RandomRun {
         return runCluster(seed, selectOptions(seed % 8, Option.ELASTIC_CHECKPOINTS));
     }
 
-    /** Like {@link #runElasticSeed}, with lanes that pull their sections. Every third seed has {@link Option#EXTENDED_OPERATIONS}. */
+    /** Like {@link #runElasticSeed}, with lanes that pull their sections. Every third seed has {@link Option#EXTENDED_OPERATIONS}, and two in five have local recovery. */
     public static TestCluster runPulledSeed(long seed) {
         Set<Option> options = selectOptions(seed % 8, Option.ELASTIC_CHECKPOINTS, Option.PULLED_SECTIONS);
         if (seed % 3 == 0) {
             options.add(Option.EXTENDED_OPERATIONS);
+        }
+        if (seed % 5 < 2) {
+            options.add(Option.LOCAL_RECOVERY);
         }
         return runCluster(seed, options);
     }

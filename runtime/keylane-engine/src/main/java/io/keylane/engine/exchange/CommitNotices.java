@@ -1,5 +1,6 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +21,7 @@ final class CommitNotices {
     private final long[] lastRecordEpochs;
 
     private long remoteOutputDeadlineNanos;
-    private long committedEpoch;
+    private CheckpointId commit = CheckpointId.INITIAL;
     private long epochBeforeCut;
 
     CommitNotices(EventLoop loop, int workerCount) {
@@ -50,21 +51,21 @@ final class CommitNotices {
         epochBeforeCut = cutEpoch - 1;
     }
 
-    /** Returns the last epoch that the lane has committed by its quorum, or 0. */
-    long getCommittedEpoch() {
-        return committedEpoch;
+    /** Returns the last checkpoint that the lane has committed by its quorum, or the initial one. */
+    CheckpointId getCommit() {
+        return commit;
     }
 
     /** Returns the indexes of the lanes that wait for this commit, possibly with the local one. */
-    BitSet raiseCommittedEpoch(long epoch) {
+    BitSet raiseCommit(CheckpointId newCommit) {
         BitSet waitingPeers = new BitSet();
-        if (committedEpoch < epochBeforeCut && epochBeforeCut <= epoch) {
+        if (commit.epoch() < epochBeforeCut && epochBeforeCut <= newCommit.epoch()) {
             waitingPeers.set(0, lastRecordEpochs.length);
         }
         peersWithRemoteOutput.stream()
-                .filter(peerIndex -> lastRecordEpochs[peerIndex] > committedEpoch)
+                .filter(peerIndex -> lastRecordEpochs[peerIndex] > commit.epoch())
                 .forEach(waitingPeers::set);
-        committedEpoch = epoch;
+        commit = newCommit;
         return waitingPeers;
     }
 }

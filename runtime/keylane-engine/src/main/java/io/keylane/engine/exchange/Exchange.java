@@ -4,6 +4,7 @@ import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.source.WatermarkEncoding;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -11,29 +12,26 @@ import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
-import io.keylane.protocol.runtime.Transport;
 import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.SectionReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's end of the exchange in one attempt.
  *
  * <pre>
- * local tasks -> sendAligner -> PeerBuffer per worker -> PeerStream -> ExchangeInbox -> TaskDelivery -> local tasks
+ * local tasks -> sendAligner -> PeerBuffer per worker -> PeerPaths -> ExchangeInbox -> TaskDelivery -> local tasks
  * </pre>
  *
- * An elastic lane also stores each element in a section. If the lanes pull those, a {@link SectionStream} is at each end of the {@link PeerStream}.
  * The local worker's buffer needs no stream. Chunks and barriers never wait for credit, so a closed epoch always arrives.
  *
  * <p>Thread ownership: the main loop.
@@ -52,8 +50,6 @@ public final class Exchange implements ReplayTarget {
 
     private TaskLocations locations;
     private final int workerIndex;
-    private final int exchangeIndex;
-    private final Transport transport;
 
     /** By moved peer, its new elements that wait while the last epochs of its former process are read from the log. */
     private final Map<Integer, List<StreamElement>> deferredElements = new HashMap<>();
@@ -62,18 +58,14 @@ public final class Exchange implements ReplayTarget {
     private final long[] lastBarrierEpochs;
 
     private final List<PeerBuffer> buffers = new ArrayList<>();
-    private final Map<Integer, PeerStream> streamsByWorkerIndex = new LinkedHashMap<>();
+    private final PeerPaths paths;
     private final ExchangeCredit credit;
     private final CommitWait commitWait;
-    private final CommitNotices notices;
     private final EpochAligner sendAligner;
     private final TaskDelivery delivery;
 
     /** Null if all epochs are aligned. */
     private final @Nullable ExchangeInbox inbox;
-
-    /** Null if all epochs are aligned, or there is no other lane. */
-    private final @Nullable SectionWriter sections;
 
     /** Null if all records travel in frames. */
     private final @Nullable SectionPulls pulls;
@@ -84,7 +76,6 @@ public final class Exchange implements ReplayTarget {
 
     private EventLoop.@Nullable ScheduledAction flushTimer;
     private @Nullable AdmissionTokenRing ring;
-    private @Nullable SectionReader sectionReader;
     private Runnable onGrant = () -> {};
     private Runnable onBarrier = () -> {};
     private boolean isReplaying;
@@ -112,10 +103,7 @@ public final class Exchange implements ReplayTarget {
         this.locations = new TaskLocations(assignment.workers());
         this.settings = settings;
         this.workerIndex = workerIndex;
-        this.exchangeIndex = exchangeIndex;
-        this.transport = environment.getTransport();
         commitWait = new CommitWait(loop);
-        notices = new CommitNotices(loop, locations.getWorkerCount());
         credit = new ExchangeCredit(
                 loop,
                 locations,
@@ -140,48 +128,25 @@ public final class Exchange implements ReplayTarget {
         if (inbox != null && assignment.isContinuation()) {
             inbox.inheritCursors(Objects.requireNonNull(assignment.parentVector()));
         }
-        sections = inbox != null && locations.getWorkerCount() > 1
-                ? new SectionWriter(locations.getWorkerCount(), workerIndex)
-                : null;
-        // A moved lane gets its records from the elements that its senders retain.
-        if (inbox != null
-                && locations.getWorkerCount() > settings.maxPushingLaneCount()
-                && assignment.lanes() == null) {
-            pulls = new SectionPulls(
-                    loop,
-                    assignment,
-                    workerIndex,
-                    inbox,
-                    notices,
-                    this::getStream,
-                    (element, index) -> receiveElement(index, element));
-        } else {
-            pulls = null;
-        }
+        paths = new PeerPaths(
+                environment, assignment, workerIndex, exchangeIndex, settings, inbox, new ReceiveListener());
+        pulls = paths.findPulls();
         lastBarrierEpochs = new long[locations.getWorkerCount()];
         Arrays.fill(lastBarrierEpochs, firstEpoch - 1);
         for (int peerIndex = 0; peerIndex < locations.getWorkerCount(); peerIndex++) {
-            addPeer(assignment, peerIndex, flowCount);
+            addPeer(peerIndex, flowCount);
         }
     }
 
     /** Returns null unless the lanes pull their sections. */
     public @Nullable SectionReader createSectionReader(ClientContext context, ControlMessage.Assignment assignment) {
-        if (pulls != null) {
-            sectionReader = new SectionReader(
-                    context,
-                    assignment.placement(),
-                    workerIndex,
-                    locations.findFirstShards(assignment.keyGroupOwners()),
-                    pulls);
-        }
-        return sectionReader;
+        return pulls == null ? null : pulls.createReader(context, assignment);
     }
 
     /** Makes this exchange carry the token. Each peer gets a frame at once, because its sources wait for one. */
     public void connectTokenRing(AdmissionTokenRing tokenRing) {
         ring = tokenRing;
-        streamsByWorkerIndex.keySet().forEach(peerIndex -> flushInBatch(buffers.get(peerIndex)));
+        listPeerIndexes().forEach(peerIndex -> flushInBatch(buffers.get(peerIndex)));
     }
 
     /** Accepts a local task's chunks, then its source watermark, then a barrier if {@code closesEpoch}. */
@@ -192,7 +157,7 @@ public final class Exchange implements ReplayTarget {
 
     /** Accepts the effect counts of a local task, before its barrier of {@code epoch}. */
     public void addEffectCounts(long epoch, byte[] counts) {
-        Objects.requireNonNull(sections).addEffectCounts(epoch, counts);
+        paths.addEffectCounts(epoch, counts);
     }
 
     /** Sets whether a local source has a backlog. */
@@ -250,7 +215,7 @@ public final class Exchange implements ReplayTarget {
     /** Makes the open epochs up to {@code epoch} wait for the barriers of all workers. */
     public void alignEpochs(long epoch) {
         if (pulls != null) {
-            pulls.alignEpochs(epoch);
+            pulls.alignEpochs(epoch, getOpenEpoch());
         }
         if (inbox != null) {
             inbox.alignEpochs(epoch);
@@ -263,13 +228,21 @@ public final class Exchange implements ReplayTarget {
             inbox.prepareCut(epoch);
         }
         if (epoch > 0) {
-            notices.recordCut(epoch);
+            paths.getNotices().recordCut(epoch);
         }
     }
 
     /** A record of another lane has produced output. */
     public void recordRemoteOutput() {
-        notices.recordRemoteOutput();
+        paths.getNotices().recordRemoteOutput();
+    }
+
+    /** Receives a directive whose checkpoint is of the lane's current attempt. */
+    public void recordCommits(ControlMessage.WorkerDirective directive) {
+        if (pulls != null) {
+            pulls.recordCommits(directive);
+        }
+        raiseCommittedEpochs(directive::getCommittedEpoch);
     }
 
     /** Receives the committed epoch of each worker. */
@@ -279,25 +252,20 @@ public final class Exchange implements ReplayTarget {
             inbox.raiseCommittedEpochs(getCommittedEpoch);
         }
         if (pulls != null) {
-            pulls.recordCommit(getCommittedEpoch.applyAsLong(workerIndex));
+            pulls.releaseElements(getCommittedEpoch.applyAsLong(workerIndex));
         }
     }
 
-    /** The lane has committed {@code epoch} by its quorum. Other lanes learn of that from its next epoch, or at once if they wait. */
-    public void announceLaneCommit(long epoch) {
-        BitSet waitingPeers = notices.raiseCommittedEpoch(epoch);
-        waitingPeers.clear(workerIndex);
-        waitingPeers.stream().filter(this::isPushingTo).forEach(peerIndex -> flushInBatch(buffers.get(peerIndex)));
-        if (sectionReader != null && !waitingPeers.stream().allMatch(this::isPushingTo)) {
-            sectionReader.announceCommit(epoch);
-        }
-        raiseCommittedEpochs(index -> index == workerIndex ? epoch : 0);
+    /** The lane has committed {@code commit} by its quorum. Other lanes learn of that from its next epoch, or at once if they wait. */
+    public void announceLaneCommit(CheckpointId commit) {
+        paths.announceCommit(commit, getOpenEpoch()).stream()
+                .forEach(peerIndex -> flushInBatch(buffers.get(peerIndex)));
+        raiseCommittedEpochs(index -> index == workerIndex ? commit.epoch() : 0);
     }
 
     /** Removes and returns the oldest closed epoch. */
     public ClosedEpoch takeClosedEpoch() {
-        ClosedEpoch closed = inbox == null ? ClosedEpoch.ALIGNED : inbox.takeClosedEpoch();
-        return sections == null ? closed : closed.withSections(sections.takeSections());
+        return inbox == null ? ClosedEpoch.ALIGNED : inbox.takeClosedEpoch().withSections(paths.takeSections());
     }
 
     /**
@@ -334,12 +302,11 @@ public final class Exchange implements ReplayTarget {
     private void resendElements(ControlMessage.Assignment continuation, int peerIndex) {
         EpochVector vector = Objects.requireNonNull(continuation.parentVector());
         long cursor = vector.workers().get(peerIndex).getCursor(workerIndex);
-        List<StreamElement> elements = getStream(peerIndex).listElementsAfter(cursor);
-        streamsByWorkerIndex.put(peerIndex, createStream(continuation, peerIndex));
-        for (StreamElement element : elements) {
+        for (StreamElement element : paths.replacePeer(continuation, peerIndex, cursor)) {
             element.chunks().forEach(credit::recordResentChunk);
-            getStream(peerIndex)
-                    .sendElement(new StreamElement(
+            paths.resendElement(
+                    peerIndex,
+                    new StreamElement(
                             element.epoch(),
                             element.chunks(),
                             element.watermark(),
@@ -354,17 +321,7 @@ public final class Exchange implements ReplayTarget {
 
     /** Receives a message of this attempt. */
     public void handleMessage(ExchangeMessage message) {
-        PeerStream stream = streamsByWorkerIndex.get(message.sender().workerIndex());
-        if (stream != null) {
-            var frame = (ExchangeMessage.Frame) message;
-            if (pulls != null && frame.needsGrants()) {
-                pulls.pushToPeer(message.sender().workerIndex(), getOpenEpoch());
-            }
-            stream.handleFrame(frame);
-            if (inbox != null) {
-                inbox.raiseCommittedEpoch(message.sender().workerIndex(), frame.committedEpoch());
-            }
-        }
+        paths.handleFrame((ExchangeMessage.Frame) message, getOpenEpoch());
     }
 
     /** Sets how many unfinished {@link PendingBytes} a local task accepts from all workers during a stall. */
@@ -374,7 +331,7 @@ public final class Exchange implements ReplayTarget {
 
     /** Sends the worker {@code nodeName} the frames that it may lack. */
     public void handleSessionReset(String nodeName) {
-        streamsByWorkerIndex.values().forEach(stream -> stream.handleSessionReset(nodeName));
+        paths.handleSessionReset(nodeName);
     }
 
     /** Returns whether the local sources are denied credit. */
@@ -401,20 +358,8 @@ public final class Exchange implements ReplayTarget {
         credit.close();
     }
 
-    private PeerStream createStream(ControlMessage.Assignment assignment, int peerIndex) {
-        return new PeerStream(
-                transport,
-                assignment,
-                workerIndex,
-                exchangeIndex,
-                peerIndex,
-                () -> inbox == null ? 0 : inbox.getCommittedCursor(peerIndex),
-                notices,
-                element -> receiveFrame(peerIndex, element));
-    }
-
-    private boolean isPushingTo(int peerIndex) {
-        return pulls == null || pulls.getStream(peerIndex).isPushed(getOpenEpoch());
+    private IntStream listPeerIndexes() {
+        return IntStream.range(0, locations.getWorkerCount()).filter(index -> index != workerIndex);
     }
 
     private long computeRemoteWaitNanos(int peerIndex, long nowNanos) {
@@ -424,23 +369,15 @@ public final class Exchange implements ReplayTarget {
                 : Math.max(commitWaitNanos, pulls.getWaits().getWaitNanos(peerIndex, nowNanos));
     }
 
-    private PeerStream getStream(int peerIndex) {
-        return Objects.requireNonNull(streamsByWorkerIndex.get(peerIndex));
-    }
-
     private void recordBarrier(int senderIndex, long epoch) {
         for (; lastBarrierEpochs[senderIndex] < epoch; lastBarrierEpochs[senderIndex]++) {
             credit.recordBarrier(senderIndex);
         }
     }
 
-    private void addPeer(ControlMessage.Assignment assignment, int peerIndex, int flowCount) {
-
-        Consumer<StreamElement> destination = element -> receiveFrame(peerIndex, element);
-        if (peerIndex != workerIndex) {
-            streamsByWorkerIndex.put(peerIndex, createStream(assignment, peerIndex));
-            destination = element -> sendElement(peerIndex, element);
-        }
+    private void addPeer(int peerIndex, int flowCount) {
+        Consumer<StreamElement> destination =
+                peerIndex == workerIndex ? this::receiveLocalElement : element -> paths.sendElement(peerIndex, element);
         buffers.add(new PeerBuffer(
                 flowCount * locations.getTasks(peerIndex).length,
                 () -> credit.announceGrants(peerIndex),
@@ -448,29 +385,14 @@ public final class Exchange implements ReplayTarget {
                 destination));
     }
 
-    private void sendElement(int peerIndex, StreamElement element) {
-        if (sections != null) {
-            sections.addElement(peerIndex, element);
-        }
-        if (!element.chunks().isEmpty()) {
-            notices.recordSentRecords(peerIndex, element.epoch());
-        }
-        if (pulls == null) {
-            getStream(peerIndex).sendElement(element);
-        } else {
-            pulls.getStream(peerIndex).sendElement(element);
-        }
+    private void receiveLocalElement(StreamElement element) {
+        receiveToken(workerIndex, element.token());
+        receiveElement(workerIndex, element);
     }
 
-    private void receiveFrame(int senderIndex, StreamElement element) {
-        // A section has no token, so that of a duplicate frame counts too.
-        if (ring != null && (element.token() != null || ring.isLimiting())) {
-            ring.receiveToken(senderIndex, element.token());
-        }
-        if (pulls == null || senderIndex == workerIndex) {
-            receiveElement(senderIndex, element);
-        } else {
-            pulls.receiveFrame(senderIndex, element);
+    private void receiveToken(int senderIndex, ExchangeMessage.@Nullable AdmissionToken token) {
+        if (ring != null && (token != null || ring.isLimiting())) {
+            ring.receiveToken(senderIndex, token);
         }
     }
 
@@ -539,6 +461,18 @@ public final class Exchange implements ReplayTarget {
         }
     }
 
+    private final class ReceiveListener implements PeerPaths.Listener {
+        @Override
+        public void handleToken(int senderIndex, ExchangeMessage.@Nullable AdmissionToken token) {
+            receiveToken(senderIndex, token);
+        }
+
+        @Override
+        public void handleElement(int senderIndex, StreamElement element) {
+            receiveElement(senderIndex, element);
+        }
+    }
+
     private final class SendListener implements EpochAligner.Listener {
         @Override
         public void handleChunks(int localIndex, List<RecordChunk> chunks) {
@@ -579,18 +513,12 @@ public final class Exchange implements ReplayTarget {
             requestExhaustedGrants();
             flushBuffers(true);
             sentEpochBytes = 0;
-            if (sections != null && inbox != null && !isClosed) {
-                sections.closeEpoch(
-                        epoch,
-                        index -> inbox.createReceipt(
-                                index, getStream(index).getReceivedFrameCount(), notices.hasRemoteOutput()));
+            if (!isClosed) {
+                paths.closeEpoch(epoch);
             }
-            if (pulls != null) {
-                pulls.getWaits().recordBarrier(epoch);
-                if (!pulls.isPushedToAll(epoch)) {
-                    // No task waits for another lane's barrier, so none is late.
-                    streamsByWorkerIndex.keySet().forEach(peerIndex -> recordBarrier(peerIndex, epoch));
-                }
+            if (pulls != null && !pulls.isPushedToAll(epoch)) {
+                // No task waits for another lane's barrier, so none is late.
+                listPeerIndexes().forEach(peerIndex -> recordBarrier(peerIndex, epoch));
             }
         }
     }

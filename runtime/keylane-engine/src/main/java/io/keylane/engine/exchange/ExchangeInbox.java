@@ -102,13 +102,10 @@ final class ExchangeInbox {
                 : first.getCursor(senderIndex);
     }
 
-    long getCommittedEpoch(int senderIndex) {
-        return senders.get(senderIndex).committedEpoch;
-    }
-
     ExchangeSection.Receipt createReceipt(int senderIndex, long frameCount, boolean hasRemoteOutput) {
         Sender sender = senders.get(senderIndex);
-        return new ExchangeSection.Receipt(frameCount, sender.receivedEpoch, sender.cursor, hasRemoteOutput);
+        return new ExchangeSection.Receipt(
+                frameCount, sender.receivedEpoch, sender.cursor, getCommittedCursor(senderIndex), hasRemoteOutput);
     }
 
     /** Lets an unaligned epoch close although the last {@code epochCount} committed epochs of a sender have not arrived. */

@@ -16,15 +16,15 @@ import java.util.Map;
  * All that one epoch of one lane sends to another lane. Its payload in {@link LaneSections} is compressed like an outbox:
  *
  * <pre>
- * watermark, idle limit (8 bytes each), the four numbers of the receipt, grant count (variable-width), grants (signed),
+ * watermark, idle limit (8 bytes each), the five numbers of the receipt, grant count (variable-width), grants (signed),
  * repeated: receiving task, flow, record count, length of the records (variable-width numbers), records
  * </pre>
  *
  * @param element closes the epoch, and has one chunk per task and flow
  */
 public record ExchangeSection(StreamElement element, Receipt receipt) {
-    /** What the sender has of the opposite direction: its frames, its last whole epoch, its last admitted epoch, and whether remote records produce output. */
-    record Receipt(long frameCount, long receivedEpoch, long cursor, boolean hasRemoteOutput) {}
+    /** What the sender has of the opposite direction: its frames, its last whole epoch, its last admitted and its last committed one, and whether remote records produce output. */
+    record Receipt(long frameCount, long receivedEpoch, long cursor, long committedCursor, boolean hasRemoteOutput) {}
 
     private record Flow(int task, int flowIndex) {}
 
@@ -49,6 +49,7 @@ public record ExchangeSection(StreamElement element, Receipt receipt) {
         writer.writeVarLong(receipt.frameCount());
         writer.writeVarLong(receipt.receivedEpoch());
         writer.writeVarLong(receipt.cursor());
+        writer.writeVarLong(receipt.committedCursor());
         writer.writeVarLong(receipt.hasRemoteOutput() ? 1 : 0);
         writer.writeVarLong(grants.length);
         for (long grant : grants) {
@@ -64,7 +65,11 @@ public record ExchangeSection(StreamElement element, Receipt receipt) {
         long watermark = reader.readLong();
         long idleLimit = reader.readLong();
         var receipt = new Receipt(
-                reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong() != 0);
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong() != 0);
         long[] grants = new long[reader.readVarInt()];
         Arrays.setAll(grants, index -> reader.readSignedVarLong());
         List<RecordChunk> chunks = new ArrayList<>();

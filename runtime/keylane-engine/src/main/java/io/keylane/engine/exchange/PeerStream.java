@@ -52,6 +52,13 @@ final class PeerStream {
         this.receiver = receiver;
     }
 
+    /** Receives each element, also one that no frame carries. */
+    void retainElement(StreamElement element) {
+        if (retainsElements) {
+            uncommittedElements.addLast(element);
+        }
+    }
+
     void sendElement(StreamElement element) {
         var frame = new ExchangeMessage.Frame(
                 sender,
@@ -60,12 +67,9 @@ final class PeerStream {
                 element,
                 peerIndex,
                 getCommittedCursor.getAsLong(),
-                notices.getCommittedEpoch(),
+                notices.getCommit().epoch(),
                 notices.hasRemoteOutput(),
                 element.epoch() <= exhaustedEpoch);
-        if (retainsElements) {
-            uncommittedElements.addLast(element);
-        }
         unconfirmedFrames.addLast(frame);
         transport.sendMessage(peerName, frame);
     }
@@ -92,8 +96,11 @@ final class PeerStream {
         return receivedFrameCount;
     }
 
-    /** The peer has received the first {@code frameCount} frames. */
-    void confirmFrames(long frameCount) {
+    /** The peer has received the first {@code frameCount} frames, and committed the epochs through {@code cursor}. */
+    void releaseElements(long frameCount, long cursor) {
+        while (!uncommittedElements.isEmpty() && uncommittedElements.getFirst().epoch() <= cursor) {
+            uncommittedElements.removeFirst();
+        }
         while (!unconfirmedFrames.isEmpty() && unconfirmedFrames.getFirst().sequenceNumber() < frameCount) {
             unconfirmedFrames.removeFirst();
         }
@@ -103,11 +110,7 @@ final class PeerStream {
         if (frame.sender().attempt() != sender.attempt() || frame.receiverIndex() != sender.workerIndex()) {
             return;
         }
-        long cursor = frame.committedCursor();
-        while (!uncommittedElements.isEmpty() && uncommittedElements.getFirst().epoch() <= cursor) {
-            uncommittedElements.removeFirst();
-        }
-        confirmFrames(frame.receivedFrameCount());
+        releaseElements(frame.receivedFrameCount(), frame.committedCursor());
         if (frame.sequenceNumber() == receivedFrameCount) {
             receivedFrameCount++;
             notices.setPeerOutput(peerIndex, frame.hasRemoteOutput());

@@ -4,11 +4,16 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.SectionReader;
-import java.util.List;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The streams of a lane that gets its remote records from storage. A section also has the grants of its sender, so the lanes send each other no
@@ -16,7 +21,8 @@ import java.util.stream.IntStream;
  *
  * <ul>
  *   <li>around aligned epochs, which admit uncommitted records;
- *   <li>between two lanes of which one has exhausted a grant of the other. Grants double per round trip, which storage triples.
+ *   <li>between two lanes of which one has exhausted a grant of the other. Grants double per round trip, which storage triples;
+ *   <li>to and from a lane that has moved to another process.
  * </ul>
  *
  * <p>Thread ownership: the main loop.
@@ -28,15 +34,24 @@ final class SectionPulls implements SectionReader.Receiver {
     /** About 2 s. A lane that cannot read an older epoch closes none, so that the leader notices it. */
     private static final int TOLERATED_LAG_EPOCH_COUNT = 64;
 
-    private final int attempt;
     private final int workerIndex;
     private final ExchangeInbox inbox;
     private final CommitNotices notices;
     private final IntFunction<PeerStream> getFrameStream;
-    private final List<SectionStream> streams;
+    private final PeerPaths.Listener listener;
     private final ReceiverWaits waits;
 
-    /** {@code receiver} gets the elements of each sender in order, and the sender's index. */
+    /** Without the lanes that have moved. */
+    private final Map<Integer, SectionStream> streamsByPeer = new LinkedHashMap<>();
+
+    /** Only a directive names the attempt of a commit. */
+    private final CheckpointId[] recordedCommits;
+
+    /** All peers get frames through this epoch. */
+    private long pushedEpoch;
+
+    private @Nullable SectionReader reader;
+
     SectionPulls(
             EventLoop loop,
             ControlMessage.Assignment assignment,
@@ -44,33 +59,70 @@ final class SectionPulls implements SectionReader.Receiver {
             ExchangeInbox inbox,
             CommitNotices notices,
             IntFunction<PeerStream> getFrameStream,
-            ObjIntConsumer<StreamElement> receiver) {
-        this.notices = notices;
-        this.attempt = assignment.attempt();
+            PeerPaths.Listener listener) {
         this.workerIndex = workerIndex;
         this.inbox = inbox;
+        this.notices = notices;
         this.getFrameStream = getFrameStream;
-        streams = IntStream.range(0, assignment.workers().size())
-                .mapToObj(peerIndex -> new SectionStream(
-                        assignment.parent().epoch(),
-                        element -> getFrameStream.apply(peerIndex).sendElement(element),
-                        element -> receiver.accept(element, peerIndex)))
-                .toList();
-        waits = new ReceiverWaits(loop, streams.size());
+        this.listener = listener;
+        int laneCount = assignment.workers().size();
+        long parentEpoch = assignment.parent().epoch();
+        IntStream.range(0, laneCount)
+                .filter(peerIndex -> peerIndex != workerIndex)
+                .forEach(peerIndex -> streamsByPeer.put(
+                        peerIndex,
+                        new SectionStream(
+                                parentEpoch,
+                                element -> getFrameStream.apply(peerIndex).sendElement(element),
+                                element -> listener.handleElement(peerIndex, element))));
+        waits = new ReceiverWaits(loop, laneCount);
+        recordedCommits = new CheckpointId[laneCount];
+        Arrays.fill(recordedCommits, CheckpointId.INITIAL);
         inbox.setToleratedLag(TOLERATED_LAG_EPOCH_COUNT);
-        alignEpochs(assignment.parent().epoch() + 1);
+        alignEpochs(parentEpoch + 1, parentEpoch + 1);
     }
 
-    SectionStream getStream(int peerIndex) {
-        return streams.get(peerIndex);
+    SectionReader createReader(ClientContext context, ControlMessage.Assignment assignment) {
+        int[] firstShards = new TaskLocations(assignment.workers()).findFirstShards(assignment.keyGroupOwners());
+        reader = new SectionReader(context, assignment.placement(), workerIndex, firstShards, this);
+        return reader;
     }
 
     ReceiverWaits getWaits() {
         return waits;
     }
 
-    void alignEpochs(long epoch) {
-        streams.forEach(stream -> stream.pushThrough(epoch + TRAILING_EPOCH_COUNT));
+    void sendElement(int peerIndex, StreamElement element) {
+        SectionStream stream = streamsByPeer.get(peerIndex);
+        if (stream == null) {
+            getFrameStream.apply(peerIndex).sendElement(element);
+        } else {
+            stream.sendElement(element);
+        }
+    }
+
+    void receiveFrame(int senderIndex, StreamElement element) {
+        waits.recordFrame(senderIndex);
+        SectionStream stream = streamsByPeer.get(senderIndex);
+        if (stream == null) {
+            listener.handleElement(senderIndex, element);
+        } else {
+            stream.receiveFrame(element);
+        }
+    }
+
+    /** The peers need the committed epochs before the pushed ones, and an aligned epoch sends no commit notice until it has theirs. */
+    void alignEpochs(long epoch, long openEpoch) {
+        boolean wasPushing = isPushedToAll(openEpoch);
+        pushedEpoch = Math.max(pushedEpoch, epoch + TRAILING_EPOCH_COUNT);
+        streamsByPeer.values().forEach(stream -> stream.pushThrough(pushedEpoch));
+        if (reader != null && !wasPushing && isPushedToAll(openEpoch)) {
+            reader.announceCommit(notices.getCommit());
+        }
+    }
+
+    boolean isPushedToAll(long epoch) {
+        return epoch <= pushedEpoch;
     }
 
     /** The local sources have exhausted a grant of the peer in {@code openEpoch}. */
@@ -80,36 +132,58 @@ final class SectionPulls implements SectionReader.Receiver {
     }
 
     void pushToPeer(int peerIndex, long openEpoch) {
-        getStream(peerIndex).pushThrough(openEpoch + TRAILING_EPOCH_COUNT);
+        SectionStream stream = streamsByPeer.get(peerIndex);
+        if (stream != null) {
+            stream.pushThrough(openEpoch + TRAILING_EPOCH_COUNT);
+        }
     }
 
-    void receiveFrame(int senderIndex, StreamElement element) {
-        waits.recordFrame(senderIndex);
-        getStream(senderIndex).receiveFrame(element);
+    void removePeer(int peerIndex) {
+        streamsByPeer.remove(peerIndex);
+        if (reader != null) {
+            reader.removeSender(peerIndex);
+        }
     }
 
-    boolean isPushedToAll(long epoch) {
-        return getStream(workerIndex).isPushed(epoch);
+    /** Tells the replicas of the last commit if one of {@code waitingPeers} gets no frames, and removes those lanes. */
+    void announceCommit(BitSet waitingPeers, long openEpoch) {
+        int waitingCount = waitingPeers.cardinality();
+        streamsByPeer.forEach((peerIndex, stream) -> {
+            if (!stream.isPushed(openEpoch)) {
+                waitingPeers.clear(peerIndex);
+            }
+        });
+        if (reader != null && waitingPeers.cardinality() < waitingCount) {
+            reader.announceCommit(notices.getCommit());
+        }
     }
 
-    void recordCommit(long epoch) {
-        streams.forEach(stream -> stream.releaseElements(epoch));
+    void releaseElements(long committedEpoch) {
+        streamsByPeer.values().forEach(stream -> stream.releaseElements(committedEpoch));
+    }
+
+    void recordCommits(ControlMessage.WorkerDirective directive) {
+        for (int index = 0; index < recordedCommits.length; index++) {
+            var commit = new CheckpointId(directive.completed().attempt(), directive.getCommittedEpoch(index));
+            recordedCommits[index] = commit.isAfter(recordedCommits[index]) ? commit : recordedCommits[index];
+        }
     }
 
     @Override
     public long getReceivedEpoch(int senderIndex) {
-        return getStream(senderIndex).getReceivedEpoch();
+        return Objects.requireNonNull(streamsByPeer.get(senderIndex)).getReceivedEpoch();
     }
 
     @Override
     public CheckpointId getKnownCommit(int senderIndex) {
-        return new CheckpointId(attempt, inbox.getCommittedEpoch(senderIndex));
+        return recordedCommits[senderIndex];
     }
 
     @Override
     public boolean isAwaited(int senderIndex) {
-        SectionStream stream = getStream(senderIndex);
-        return stream.hasEarlyFrames() || (!stream.isPeerPushing() && inbox.isBarrierWaitingFor(senderIndex));
+        SectionStream stream = streamsByPeer.get(senderIndex);
+        return stream != null
+                && (stream.hasEarlyFrames() || (!stream.isPeerPushing() && inbox.isBarrierWaitingFor(senderIndex)));
     }
 
     @Override
@@ -119,13 +193,18 @@ final class SectionPulls implements SectionReader.Receiver {
 
     @Override
     public void receiveSection(int senderIndex, long epoch, byte[] bytes) {
+        SectionStream stream = streamsByPeer.get(senderIndex);
+        if (stream == null) {
+            return;
+        }
         inbox.raiseCommittedEpoch(senderIndex, epoch);
-        if (getStream(senderIndex).needsSection(epoch)) {
+        if (stream.needsSection(epoch)) {
             ExchangeSection section = ExchangeSection.decodeSection(bytes, epoch);
-            getFrameStream.apply(senderIndex).confirmFrames(section.receipt().frameCount());
-            notices.setPeerOutput(senderIndex, section.receipt().hasRemoteOutput());
-            waits.recordReceipt(senderIndex, section.receipt());
-            getStream(senderIndex).receiveSection(section.element());
+            ExchangeSection.Receipt receipt = section.receipt();
+            getFrameStream.apply(senderIndex).releaseElements(receipt.frameCount(), receipt.committedCursor());
+            notices.setPeerOutput(senderIndex, receipt.hasRemoteOutput());
+            waits.recordReceipt(senderIndex, receipt);
+            stream.receiveSection(section.element());
         }
     }
 }

@@ -216,7 +216,7 @@ final class Attempt {
         if (directive.completed().attempt() == getNumber()) {
             isAwaitingContinuation = false;
             recordCommit(directive.getCommittedEpoch(workerIndex));
-            getExchange(0).raiseCommittedEpochs(directive::getCommittedEpoch);
+            getExchange(0).recordCommits(directive);
             releaseWatermarks(directive.appliedEpoch());
         }
         if (!directive.sourceWatermarks().isEmpty()) {
@@ -282,7 +282,7 @@ final class Attempt {
         long epoch = components.commits.findCommittableEpoch(components.collector.getNextEpoch() - 1);
         if (epoch > completedEpoch && !isAwaitingContinuation) {
             components.stager.announceLaneCommit(epoch);
-            getExchange(0).announceLaneCommit(epoch);
+            getExchange(0).announceLaneCommit(new CheckpointId(getNumber(), epoch));
             completeEpochs(epoch);
         }
     }

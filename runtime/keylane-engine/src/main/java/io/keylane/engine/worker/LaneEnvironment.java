@@ -63,6 +63,12 @@ final class LaneEnvironment extends ForwardingEnvironment {
                     request.afterEpoch(),
                     request.through(),
                     request.firstPartIndex());
+        } else if (message instanceof StorageMessage.SectionRequest request) {
+            return new StorageMessage.SectionRequest(
+                    renumberClient(request.client()),
+                    request.requestId(),
+                    request.receiverIndex(),
+                    request.positions());
         }
         return message;
     }

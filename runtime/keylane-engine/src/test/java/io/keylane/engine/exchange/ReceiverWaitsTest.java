@@ -42,7 +42,7 @@ final class ReceiverWaitsTest {
         for (int count = 0; count < epochCount; count++) {
             waits.recordBarrier(++epoch);
             cluster.runFor(Duration.ofMillis(100));
-            waits.recordReceipt(PEER_INDEX, new ExchangeSection.Receipt(0, Math.max(1, epoch - 1), cursor, false));
+            waits.recordReceipt(PEER_INDEX, new ExchangeSection.Receipt(0, Math.max(1, epoch - 1), cursor, 0, false));
         }
     }
 

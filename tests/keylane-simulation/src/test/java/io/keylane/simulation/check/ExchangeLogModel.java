@@ -85,7 +85,7 @@ final class ExchangeLogModel {
     private static List<KeyedOffset> decodeSection(byte[] payload) {
         ByteReader reader = new ByteReader(OutboxCodec.decodeOutbox(payload));
         reader.skipBytes(2 * Long.BYTES);
-        skipNumbers(reader, 4);
+        skipNumbers(reader, 5);
         skipNumbers(reader, reader.readVarInt());
         List<KeyedOffset> records = new ArrayList<>();
         while (reader.getRemainingBytes() > 0) {
