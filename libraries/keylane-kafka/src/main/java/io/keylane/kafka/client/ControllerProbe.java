@@ -84,10 +84,8 @@ final class ControllerProbe {
     }
 
     /** The request to the controller blocks its connection while the broker has none. */
-    void abandonCalls() {
-        if (!quorumCall.isDone()) {
-            client.abandonCalls(node);
-        }
+    boolean isBlocking() {
+        return !quorumCall.isDone();
     }
 
     private long readCommittedOffset() {

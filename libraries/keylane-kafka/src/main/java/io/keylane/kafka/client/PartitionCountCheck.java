@@ -20,8 +20,10 @@ final class PartitionCountCheck {
     /** Failed calls are also repeated at this interval. */
     private static final long HEDGE_DELAY_MILLIS = 50;
 
-    /** After a slower check, the next one reaches the controller through another broker. */
     private static final long SLOW_CHECK_MILLIS = 20;
+
+    /** After this many consecutive slow checks, another broker forwards the next. Its first one includes the connection's setup. */
+    private static final int MAX_SLOW_CHECK_COUNT = 4;
 
     private static final long FAILURE_BACKOFF_MILLIS = 1000;
     private static final long REFUSAL_BACKOFF_MILLIS = 600_000;
@@ -34,9 +36,33 @@ final class PartitionCountCheck {
         /** Probes would otherwise accumulate at a slow broker. */
         private final Map<Integer, PartitionProbe> lastProbesByBrokerId = new HashMap<>();
 
+        private final Map<Integer, ControllerProbe> lastControllerProbesByBrokerId = new HashMap<>();
         private @Nullable Node forwardingBroker;
+        private int slowCheckCount;
         private long absentOffset = -1;
         private long backoffEndMillis = Long.MIN_VALUE;
+
+        private boolean canForward(Node node) {
+            ControllerProbe lastProbe = lastControllerProbesByBrokerId.get(node.id());
+            return lastProbe == null || !lastProbe.isBlocking();
+        }
+
+        /** Returns the broker of the last check if it is usable, otherwise a random one, or null. */
+        private @Nullable Node selectForwardingBroker(List<Node> brokers) {
+            Node former = forwardingBroker;
+            if (former == null
+                    || slowCheckCount >= MAX_SLOW_CHECK_COUNT
+                    || !brokers.contains(former)
+                    || !canForward(former)) {
+                List<Node> candidates =
+                        brokers.stream().filter(this::canForward).toList();
+                forwardingBroker = candidates.isEmpty()
+                        ? null
+                        : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+                slowCheckCount = 0;
+            }
+            return forwardingBroker;
+        }
     }
 
     private final BrokerClient client;
@@ -66,13 +92,11 @@ final class PartitionCountCheck {
         hedgeMillis = nowMillis + (brokers.size() < view.brokers().size() ? 0 : HEDGE_DELAY_MILLIS);
         nextProbeMillis = nowMillis;
         nextControllerMillis = hedgeMillis;
-        if (brokers.size() > 1 && nowMillis >= history.backoffEndMillis) {
-            Node former = history.forwardingBroker;
-            startControllerProbe(
-                    former != null && brokers.contains(former)
-                            ? former
-                            : brokers.get(ThreadLocalRandom.current().nextInt(brokers.size())),
-                    nowMillis);
+        Node forwardingBroker = brokers.size() > 1 && nowMillis >= history.backoffEndMillis
+                ? history.selectForwardingBroker(brokers)
+                : null;
+        if (forwardingBroker != null) {
+            startControllerProbe(forwardingBroker, nowMillis);
             nextProbeMillis = nextControllerMillis;
         }
     }
@@ -84,11 +108,10 @@ final class PartitionCountCheck {
         ClusterView view = client.getView();
         if (isPartitionFound || hasControllerAnswer || hasEnoughAnswers(view, nowMillis)) {
             if (!hasControllerAnswer && startMillis >= history.backoffEndMillis) {
-                history.forwardingBroker = null;
+                history.slowCheckCount++;
                 history.backoffEndMillis =
                         nowMillis + (isControllerRefusing ? REFUSAL_BACKOFF_MILLIS : FAILURE_BACKOFF_MILLIS);
             }
-            controllerProbes.values().forEach(ControllerProbe::abandonCalls);
             return true;
         }
         if (nowMillis >= nextProbeMillis) {
@@ -100,7 +123,7 @@ final class PartitionCountCheck {
         if (nowMillis >= nextControllerMillis && !isControllerRefusing) {
             answeredIds.stream()
                     .map(view.brokers()::get)
-                    .filter(node -> node != null && !controllerProbes.containsKey(node))
+                    .filter(node -> node != null && !controllerProbes.containsKey(node) && history.canForward(node))
                     .findFirst()
                     .ifPresent(node -> startControllerProbe(node, nowMillis));
         }
@@ -129,7 +152,9 @@ final class PartitionCountCheck {
 
     private void startControllerProbe(Node node, long nowMillis) {
         nextControllerMillis = nowMillis + HEDGE_DELAY_MILLIS;
-        controllerProbes.put(node, new ControllerProbe(client, node, partition, history.absentOffset));
+        var probe = new ControllerProbe(client, node, partition, history.absentOffset);
+        controllerProbes.put(node, probe);
+        history.lastControllerProbesByBrokerId.put(node.id(), probe);
     }
 
     private boolean hasEnoughAnswers(ClusterView view, long nowMillis) {
@@ -154,7 +179,9 @@ final class PartitionCountCheck {
         if (result == Result.ABSENT) {
             hasControllerAnswer = true;
             history.absentOffset = Math.max(history.absentOffset, probe.getAbsentOffset());
-            history.forwardingBroker = nowMillis - startMillis < SLOW_CHECK_MILLIS ? node : null;
+            boolean isSlow = node.equals(history.forwardingBroker) && nowMillis - startMillis >= SLOW_CHECK_MILLIS;
+            history.slowCheckCount = isSlow ? history.slowCheckCount + 1 : 0;
+            history.forwardingBroker = node;
             history.backoffEndMillis = Long.MIN_VALUE;
         } else if (result == Result.FAILED) {
             isControllerRefusing |= probe.isRefused();
