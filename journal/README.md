@@ -11,7 +11,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | Network | [channels](channels.md), [transport](transport.md), [tagged-fields](tagged-fields.md) |
 | Storage nodes | [segment-log](segment-log.md), [storage-client](storage-client.md), [storage-reads](storage-reads.md), [online-lookups](online-lookups.md), [storage-cpu](storage-cpu.md), [replica-repair](replica-repair.md), [run-repair](run-repair.md), [run-copies](run-copies.md), [scrub](scrub.md), [shard-placement](shard-placement.md), [maintenance](maintenance.md), [thirty-terabytes](thirty-terabytes.md) |
 | Store | [store](store.md), [store-memory](store-memory.md), [store-damage](store-damage.md), [large-state](large-state.md), [lost-replica](lost-replica.md), [shard-capacity](shard-capacity.md) |
-| Connectors | [kafka-connector](kafka-connector.md), [kafka-batches](kafka-batches.md), [topic-patterns-and-timestamps](topic-patterns-and-timestamps.md), [kafka-publishing](kafka-publishing.md), [publishing-edge-cases](publishing-edge-cases.md), [connector-measurements](connector-measurements.md), [output-publisher](output-publisher.md), [planned-additions](planned-additions.md), [file-connectors](file-connectors.md) |
+| Connectors | [kafka-connector](kafka-connector.md), [kafka-batches](kafka-batches.md), [topic-patterns-and-timestamps](topic-patterns-and-timestamps.md), [kafka-publishing](kafka-publishing.md), [deferred-confirmation](deferred-confirmation.md), [partition-check](partition-check.md), [fair-reading](fair-reading.md), [publishing-edge-cases](publishing-edge-cases.md), [connector-measurements](connector-measurements.md), [output-publisher](output-publisher.md), [planned-additions](planned-additions.md), [file-connectors](file-connectors.md) |
 | Formats and job API | [broadcast-state](broadcast-state.md), [codecs](codecs.md), [destinations](destinations.md), [record-serializers](record-serializers.md), [schema-evolution](schema-evolution.md), [value-fidelity](value-fidelity.md), [dead-letters](dead-letters.md), [job-harness](job-harness.md), [unsafe-defaults](unsafe-defaults.md) |
 | Tools | [command-line](command-line.md), [deployment-examples](deployment-examples.md), [object-savepoints](object-savepoints.md), [regional-recovery](regional-recovery.md), [run-savepoints](run-savepoints.md), [shared-exports](shared-exports.md), [state-editing](state-editing.md) |
 | Measurements | [baseline](baseline.md), [headline](headline.md), [latency](latency.md), [ablation](ablation.md), [scale](scale.md), [production-conditions](production-conditions.md), [library-costs](library-costs.md), [correctness-costs](correctness-costs.md), [costs-after-0.4](costs-after-0.4.md), [where-time-goes](where-time-goes.md), [where-time-goes-on-one-machine](where-time-goes-on-one-machine.md), [simulated-full-size](simulated-full-size.md) |

@@ -39,7 +39,7 @@ class BoundedTopicTest extends BrokerFixture {
         try (var reader = new TestReader(source, source.discoverPartitions())) {
             reader.isBounded = true;
             reader.pausedPartitions.add(0);
-            reader.awaitEndOffset(5);
+            reader.awaitEndOffset(2);
             reader.pollUntil(() -> reader.records.size() >= 10);
             reader.readAvailableRecords();
 

@@ -11,6 +11,9 @@ public final class BoundedReader<T> extends ForwardingReader<T> {
 
     private final Runnable wakeUp;
 
+    /** Not modified after the constructor, because any thread may read it. */
+    private final Map<Integer, Long> endOffsets = new HashMap<>();
+
     /** The end offsets of the partitions that have not reached them. */
     private final Map<Integer, Long> remainingEnds = new HashMap<>();
 
@@ -23,6 +26,7 @@ public final class BoundedReader<T> extends ForwardingReader<T> {
 
         this.wakeUp = wakeUp;
         for (PartitionOffset start : starts) {
+            endOffsets.put(start.partition(), start.getEndOffset());
             remainingEnds.put(start.partition(), start.getEndOffset());
             checkEnd(start.partition(), start.offset());
         }
@@ -41,6 +45,11 @@ public final class BoundedReader<T> extends ForwardingReader<T> {
         unreportedPartitions.forEach(output::endPartition);
         unreportedPartitions.clear();
         return emittedCount;
+    }
+
+    @Override
+    public long getEndOffset(int partition) {
+        return Math.min(super.getEndOffset(partition), endOffsets.getOrDefault(partition, Long.MAX_VALUE));
     }
 
     private void checkEnd(int partition, long nextOffset) {

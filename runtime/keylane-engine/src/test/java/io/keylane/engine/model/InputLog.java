@@ -24,6 +24,8 @@ public final class InputLog<T> implements Source<T> {
     /** The copy for lag tools, by partition. */
     public final Map<Integer, Long> committedOffsets = new HashMap<>();
 
+    public boolean refusesCommits;
+
     private final List<List<Optional<T>>> partitions = new ArrayList<>();
     private final List<Reader> waitingReaders = new ArrayList<>();
     private long[] readOffsets;
@@ -128,6 +130,9 @@ public final class InputLog<T> implements Source<T> {
 
     @Override
     public void commitOffsets(String jobName, List<PartitionOffset> offsets) {
+        if (refusesCommits) {
+            throw new IllegalStateException("The group has an active member");
+        }
         offsets.forEach(next -> committedOffsets.put(next.partition(), next.offset()));
     }
 
