@@ -60,5 +60,12 @@ The same cluster, one run each. The p99 is that of the worst second; without a f
 
 The 87 million events of all these runs passed one sampled verification. The changes of the first four rows of the design were measured only together.
 
+## What remains
+
+**The target of 0.45 device reads per event is missed:** 0.55 to 0.69, depending on the age of the partitions. Filters take 24 of 33 MB off the heap, and a third of all events read a present entry anyway.
+A node's CPU samples at 50,000 events/s are flat: lookups 31% (direct reads 12%, ribbon probes 6.5%), main loop 24%, flushes 11%, merges 8%, the scrub 4%.
+
+Spreading a lost node's reads over more than two peers was not measured. A survivor of three needed 1.6 to 1.9 times its device reads; with `k` peers that would be about `1 + 1.6 / k`.
+
 **Limits.** A node that starts with a slow device has no peak rate, and throttles the job instead of becoming degraded. A node with 2 TB needs several seconds to load
 the first three planes of a sixth of its shards, so its takeover will exceed 500 ms; that was not measured.

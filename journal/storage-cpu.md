@@ -219,5 +219,16 @@ for 42 s at 80,000 events/s on a million cards, with 1,024 shards and TLS on six
 | Readers | 3.11 | 0.19 |
 | All but the compilers | 15.42 | 14.28 |
 
+At 300,000 events/s on an idle machine, batches are larger and **the gain is within the noise.** Three alternating runs each of `benchmarks/run headline --sampled --seconds 36 --workload-set cards=4000000`:
+
+| | Before | `be59e9e8` |
+|---|---|---|
+| Storage events per CPU-second | 68,100; 83,200; 88,200 | 76,700; 81,000; 85,900 |
+| The same per that of the unchanged workers | 0.99; 1.12; 1.10 | 1.15; 1.15; 1.16 |
+| Main loop and readers, us per event | 6.12; 5.39; 5.08 | 5.43; 5.20; 5.01 |
+| p99, ms | 230; 167; 160 | 167; 174; 194 |
+
+The rest of the best run was 2.95 us for flushes, 1.86 for apply, 0.43 for the log and 0.66 for the compiler, so **the goal of 6 us is missed** by a factor of two.
+
 The risk is a blocked main loop. `InlineReadPolicy` hands the reads back for a second after any device read, or a batch of over 10 ms, and keeps them below a third of the loop's time.
 So an unnoticed eviction blocks the loop for one batch. Scans stay on the readers, because they may sort a memtable. State on the device gains nothing; that needs lookups that can be suspended.

@@ -63,4 +63,6 @@ The expected failure passed, and so did the 16 other cases of `MergeSpaceTest`. 
 A step still needs a copy of the largest run, and a shard's oldest run usually has most of it. The steps also remove the boundaries that let a repair copy only new runs.
 The prototype would have hidden the expected failure and left the bug, so it was undone.
 
+**Not tried:** one replica at a time could drop the shard from its manifest, and then free each input table as the merge passes it. After a crash it would repair the shard from its peers, as a repair that does not fit already does.
+
 [history2-1](history2-1-full-disk-keeps-free-extents.md) was a separate stall on disks that do have this space.
