@@ -83,10 +83,10 @@ final class NodeHealth {
         healthyNanos = load.isSaturated() ? nowNanos : healthyNanos;
     }
 
-    /** Returns 0 if the node has been silent for longer than its queue explains. */
+    /** Returns 0 if the node is avoided, or has been silent for longer than its queue explains. */
     long getQueueDelayNanos(long nowNanos) {
         long delayNanos = MILLISECONDS.toNanos(load.queueDelayMillis());
-        return nowNanos - answerNanos < retryTimeoutNanos + 2 * delayNanos ? delayNanos : 0;
+        return !isAvoided && nowNanos - answerNanos < retryTimeoutNanos + 2 * delayNanos ? delayNanos : 0;
     }
 
     boolean isSaturated(long nowNanos) {
@@ -95,7 +95,7 @@ final class NodeHealth {
 
     /** Returns whether an unanswered request of {@code ageNanos} is still in the queue of a saturated node. */
     boolean isQueued(long ageNanos, long nowNanos) {
-        return !isAvoided && isSaturated(nowNanos) && ageNanos < load.getDeadlineNanos();
+        return isSaturated(nowNanos) && ageNanos < load.getDeadlineNanos();
     }
 
     /** Returns whether a new request may go to this node, which makes it the probe if the node is avoided or {@code isReplaced}. */

@@ -55,6 +55,16 @@ class LargeStateHedgingTest {
     }
 
     @Test
+    void ignoresQueueOfDisconnectedReplica() {
+        firstReplica.load = new NodeLoad(true, false, 4000);
+        fixture.runLoad(20);
+
+        fixture.reader.handleDisconnect("storage-0");
+
+        assertThat(fixture.client.getQueueDelayNanos()).isZero();
+    }
+
+    @Test
     void leavesSaturatedReplicaThatFallsSilent() {
         firstReplica.load = new NodeLoad(true, false, 30);
         fixture.runLoad(100);

@@ -21,6 +21,9 @@ final class ScanTask implements ReaderPool.Task {
     /** A large cell is in its block and in the page. */
     private static final int LARGE_CELL_COPY_COUNT = 2;
 
+    /** The default number of readers is then a queue. */
+    private static final int METERED_KEY_COUNT = 16;
+
     private final StorageContext context;
     private final ReadResponder responder;
     private final JobReplica job;
@@ -51,6 +54,12 @@ final class ScanTask implements ReaderPool.Task {
     @Override
     public int getKeyCount() {
         return KeyReadTask.MAX_KEY_COUNT / 2;
+    }
+
+    /** A scan has one device read in flight, so a few slow ones are no queue, and must not throttle the job. */
+    @Override
+    public int getMeteredKeyCount() {
+        return METERED_KEY_COUNT;
     }
 
     @Override
