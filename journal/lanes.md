@@ -88,3 +88,8 @@ since the model's writers reach a learner only once the move is joint. The produ
 | `StorageJobDirective.shardFences` | By shard, the lowest attempt that may stage |
 | Outbox, version 4 | The commit record, and then the outbox of versions 1 to 3 |
 | Raft entries, version 6 | The seal and its result |
+
+## At full size
+
+**Question.** With quorum commits, no restart for load and neither wait for Kafka, what is the p99 at 2 million events/s, and which wait is now the longest? One machine has neither 50 workers on one leader, nor
+costly packets, nor stolen CPU time, and the simulation models those only from older traces. So it takes the 157 machines of [where-time-goes](where-time-goes.md), which has the answer.
