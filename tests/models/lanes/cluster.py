@@ -5,7 +5,7 @@ from collections import Counter
 
 from history import History
 from leader import Leader
-from records import JOB_WIDE, NODE_COUNT, RECORDS_PER_PARTITION, SHARDS_PER_LANE, TIMER_PARTITION, Epoch, LanePosition, Violation
+from records import JOB_WIDE, STORAGE_NODE_COUNT, RECORDS_PER_PARTITION, SHARDS_PER_LANE, TIMER_PARTITION, Epoch, LanePosition, Violation
 from storage import StorageNode
 from writer import Writer
 
@@ -31,7 +31,7 @@ class Cluster:
         self.messages, self.blocked_links, self.counts = [], set(), Counter()
         self.is_completing = False
         self.history = History(self)
-        self.nodes = [StorageNode(self, index) for index in range(NODE_COUNT)]
+        self.nodes = [StorageNode(self, index) for index in range(STORAGE_NODE_COUNT)]
         self.unreliable_node = generator.choice(self.nodes)
         self.old_disk = self.unreliable_node.copy_disk()
         position = LanePosition((0,) * self.lane_count, (0,) * self.lane_count)
@@ -100,7 +100,7 @@ class Cluster:
             self.blocked_links = {
                 (node, (lane, name))
                 for name in (-2, -1, *range(attempt, attempt + 4))
-                for node in generator.sample([*range(NODE_COUNT), None], generator.choice((0, 1, 1, 1, 2)))
+                for node in generator.sample([*range(STORAGE_NODE_COUNT), None], generator.choice((0, 1, 1, 1, 2)))
             }
 
     def run_faulty_steps(self):

@@ -1,6 +1,6 @@
 """The coordinators: recorded commits, seals, moves of lanes and shards, and the release of outboxes."""
 
-from records import NODE_COUNT, SHARDS_PER_LANE, JobState, LaneState, replace_item
+from records import STORAGE_NODE_COUNT, SHARDS_PER_LANE, JobState, LaneState, replace_item
 
 
 class Seal:
@@ -76,7 +76,7 @@ class Leader:
     def __init__(self, cluster, initial_epochs):
         self.cluster, self.mutation = cluster, cluster.mutation
         replica_sets = tuple(
-            tuple((frozenset(cluster.generator.sample(range(NODE_COUNT), 3)),) for _ in range(SHARDS_PER_LANE)) for _ in initial_epochs
+            tuple((frozenset(cluster.generator.sample(range(STORAGE_NODE_COUNT), 3)),) for _ in range(SHARDS_PER_LANE)) for _ in initial_epochs
         )
         self.states = []
         self.append_entry(JobState(1, 1, tuple(LaneState(1, epoch, 0, False) for epoch in initial_epochs), replica_sets))
@@ -210,7 +210,7 @@ class Leader:
             self.set_replica_sets(lane, shard, replica_sets[:1])
         elif len(replica_sets) == 1 and not self.cluster.counts["shard moves"]:
             self.cluster.counts["shard moves"] += 1
-            new_set = frozenset(range(NODE_COUNT)) - {self.cluster.generator.choice(sorted(replica_sets[0]))}
+            new_set = frozenset(range(STORAGE_NODE_COUNT)) - {self.cluster.generator.choice(sorted(replica_sets[0]))}
             self.set_replica_sets(lane, shard, (new_set, replica_sets[0]))
 
     def finish_shard_moves(self):

@@ -3,7 +3,7 @@
 from collections import namedtuple
 from dataclasses import dataclass
 
-NODE_COUNT = 4
+STORAGE_NODE_COUNT = 4
 SHARDS_PER_LANE = 2
 RECORDS_PER_PARTITION = 8
 TIMER_TIMES = (2, 5)
