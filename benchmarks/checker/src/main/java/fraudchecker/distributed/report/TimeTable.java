@@ -58,6 +58,12 @@ public final class TimeTable {
             rows.put("CPU time per event, us", formatNumber(1e6 / summary.eventsPerCpuSecond()));
         }
         rows.putAll(epochs.formatRows());
+        Percentiles scores = summary.allLatencyMs();
+        if (scores != null && Double.isFinite(epochs.computeTotals().getValue(0.5))) {
+            rows.put(
+                    "  before and after that, between the p50s",
+                    formatNumber(scores.p50() - epochs.computeTotals().getValue(0.5)));
+        }
         addSlowWorkers(rows);
         rows.putAll(new ResourceRows(hosts, (double) summary.eventsPerSecond()).formatRows());
         return formatMarkdown(intervalText, rows);

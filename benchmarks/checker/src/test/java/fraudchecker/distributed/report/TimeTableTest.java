@@ -45,6 +45,7 @@ class TimeTableTest {
         assertThat(rows)
                 .contains(
                         "| All scores, p50 / p99 / p99.9 / max ms | 100 / 6,029 / 6,029 / 6,029 |",
+                        "| before and after that, between the p50s | 42 |",
                         "| Sources wait for, % of their time | input 75; exchange_credit 25 |",
                         "| worker: stolen cores | 0 / 0.90 / 0.90 |",
                         "| worker: threads' us/event + run queue | task 1,200 + 300 |",

@@ -1,7 +1,9 @@
 package io.keylane.simulation.fullsize;
 
+import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorConfiguration;
 import io.keylane.coordinator.CoordinatorRole;
+import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.testing.SimulatedLog;
 import io.keylane.engine.worker.PreparedJob;
@@ -23,8 +25,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +47,7 @@ final class FullSizeCluster {
     final ScoreTopic scores;
     final List<WorkerProcess> workers = new ArrayList<>();
     private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, Coordinator> coordinatorsByName = new HashMap<>();
     private final SimulatedLog log;
 
     /** Returns after the first checkpoint. */
@@ -62,8 +67,9 @@ final class FullSizeCluster {
                 simulation, endpoints.stream().map(NodeEndpoint::name).toList());
         log.setConditions(
                 new SimulatedLog.Conditions(0, MAX_RAFT_DELAY, MAX_RAFT_DELAY, Duration.ofMillis(400), Duration.ZERO));
-        coordinators.forEach(machine ->
-                log.startCoordinator(machine.node, machine, CoordinatorConfiguration.createSettings(configuration)));
+        coordinators.forEach(machine -> coordinatorsByName.put(
+                machine.getEndpoint().name(),
+                log.startCoordinator(machine.node, machine, CoordinatorConfiguration.createSettings(configuration))));
         addMachines(MachineRole.STORAGE, options.getStorageNodeCount())
                 .forEach(machine -> startStorageNode(machine, endpoints));
         addMachines(MachineRole.WORKER, options.workerCount)
@@ -80,6 +86,10 @@ final class FullSizeCluster {
                 .filter(machine -> machine.getEndpoint().name().equals(log.getLeaderName()))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    StatusResponse getStatus() {
+        return coordinatorsByName.get(log.getLeaderName()).getLeader().getStatus(null, false);
     }
 
     void scheduleStalls(int secondCount) {
@@ -111,8 +121,11 @@ final class FullSizeCluster {
 
     private List<Machine> addMachines(MachineRole role, int count) {
         IntStream.range(0, count)
-                .forEach(index ->
-                        machines.add(new Machine(simulation, role, "%s-%03d".formatted(role.getLabel(), index))));
+                .forEach(index -> machines.add(new Machine(
+                        simulation,
+                        role,
+                        "%s-%03d".formatted(role.getLabel(), index),
+                        role == MachineRole.COORDINATOR ? options.leaderCostFactor : 1)));
         return listMachines(role);
     }
 

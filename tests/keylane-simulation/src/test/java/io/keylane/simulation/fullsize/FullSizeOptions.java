@@ -22,7 +22,7 @@ final class FullSizeOptions {
     int measuredSeconds = 10;
 
     @Option(names = "--warm-up", description = "The seconds of load before it.")
-    int warmUpSeconds = 5;
+    int warmUpSeconds = 7;
 
     @Option(names = "--scale", description = "Divides the rate, and multiplies the cost and size of a record.")
     int scale = 20;
@@ -54,6 +54,11 @@ final class FullSizeOptions {
     @Option(names = "--pushing-lanes", description = "With more lanes, they pull their records from storage.")
     int maxPushingLaneCount = ExchangeSettings.DEFAULT.maxPushingLaneCount();
 
+    @Option(
+            names = "--leader-cost",
+            description = "Multiplies the coordinators' time per message, which is that of 0.5.0.")
+    double leaderCostFactor = 1;
+
     @Option(names = "--fetch-ms", description = "The time between two fetches of a partition.")
     int fetchMillis = 20;
 
@@ -65,6 +70,9 @@ final class FullSizeOptions {
 
     @Option(names = "--kill-at", paramLabel = "SECOND", description = "Kills one worker for good.")
     int killSecond = -1;
+
+    @Option(names = "--progress", description = "Prints a line per simulated second.")
+    boolean printsProgress;
 
     static FullSizeOptions parseArguments(String arguments) {
         var options = new FullSizeOptions();

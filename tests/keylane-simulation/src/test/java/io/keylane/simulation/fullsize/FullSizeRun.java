@@ -47,6 +47,9 @@ final class FullSizeRun {
         }
         // The load outlasts the interval, so that its last records meet the same load as the others.
         cluster.payments.startLoad(Duration.ofSeconds(loadSeconds).plusMillis(300));
+        if (options.printsProgress) {
+            printProgress(0, 0);
+        }
         cluster.simulation.runFor(Duration.ofSeconds(options.warmUpSeconds));
         startNanos = cluster.simulation.getNanos();
         runMeasuredSeconds();
@@ -105,6 +108,21 @@ final class FullSizeRun {
                 "%d simulated workers, %d s, %s"
                         .formatted(options.workerCount, options.measuredSeconds, options.settings),
                 rows);
+    }
+
+    private void printProgress(int second, int previousCount) {
+        List<ScoreTopic.VisibleScore> scores = cluster.scores.visibleScores;
+        int count = scores.size();
+        System.err.printf(
+                "Second %d: %d of %d payments scored, p50 / p99 %s ms. %s%n",
+                second,
+                count,
+                cluster.payments.getPaymentCount(),
+                new Quantiles(scores.subList(previousCount, count).stream()
+                                .mapToDouble(ScoreTopic.VisibleScore::getLatencyMillis))
+                        .formatValues(0.5, 0.99),
+                cluster.getStatus().diagnosis());
+        cluster.simulation.schedule(Duration.ofSeconds(1).toNanos(), () -> printProgress(second + 1, count));
     }
 
     private void runMeasuredSeconds() {

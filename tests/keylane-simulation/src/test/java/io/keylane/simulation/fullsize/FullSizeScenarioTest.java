@@ -19,8 +19,8 @@ class FullSizeScenarioTest {
     }
 
     @Test
-    void showsCostOfCheckingAllBrokersAndOfRestart() {
-        String arguments = "--workers 6 --seconds 2 --warm-up 2 --scale 40 --stalls false ";
+    void verifiesScoresAndShowsCostOfRestart() {
+        String arguments = "--workers 6 --seconds 2 --warm-up 2 --scale 40 --progress ";
         var calm = new FullSizeRun(FullSizeOptions.parseArguments(arguments));
         var restarted = new FullSizeRun(FullSizeOptions.parseArguments(arguments + "--fail-at 0"));
 

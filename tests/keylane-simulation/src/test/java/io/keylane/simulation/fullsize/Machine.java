@@ -41,6 +41,7 @@ final class Machine implements Environment, Transport {
     long receivedCount;
     long messageCpuNanos;
     private final SimulatedCluster simulation;
+    private final long messageNanos;
     private final Map<Connection, List<Message>> unwrittenMessages = new HashMap<>();
     private final Map<String, Long> activeNanosByLoop = new HashMap<>();
     private final RandomGenerator random;
@@ -48,7 +49,8 @@ final class Machine implements Environment, Transport {
     private long packetCount;
     private double kernelCores;
 
-    Machine(SimulatedCluster simulation, MachineRole role, String name) {
+    Machine(SimulatedCluster simulation, MachineRole role, String name, double messageCostFactor) {
+        messageNanos = (long) (messageCostFactor * role.messageNanos);
         this.simulation = simulation;
         this.role = role;
         node = simulation.startNode(name);
@@ -111,7 +113,7 @@ final class Machine implements Environment, Transport {
     }
 
     private void chargeMessage(boolean startsPacket) {
-        long cpuNanos = startsPacket ? role.messageNanos : role.messageNanos / BATCH_DIVISOR;
+        long cpuNanos = startsPacket ? messageNanos : messageNanos / BATCH_DIVISOR;
         packetCount += startsPacket ? 1 : 0;
         messageCpuNanos += cpuNanos;
         consumeCpuTime(cpuNanos);
