@@ -281,6 +281,10 @@ public final class DistributedCommand {
         }
         DigestComparison.Result verification = isRelay ? null : logs.verifyOutput(workload);
         report.put("verification", verification == null ? "skipped" : verification);
+        Map<String, DigestComparison.Result> modelledStages = isRelay ? Map.of() : logs.verifyModelledStages(workload);
+        if (!modelledStages.isEmpty()) {
+            report.put("verification_through_stage", modelledStages);
+        }
         Json.printLine(report);
         return verification == null || verification.passed() ? 0 : 1;
     }

@@ -1,6 +1,7 @@
 package fraudchecker.model;
 
 import fraudchecker.model.Score.Status;
+import fraudchecker.model.TransactionTable.Transaction;
 import fraudchecker.util.Utf8;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +20,9 @@ import org.jspecify.annotations.Nullable;
  * fired, so the expired holds are the holds that are open at the end and due under the final watermark.
  */
 public final class CardModel {
-    private static final class Transaction {
-        final CardState card;
-        final long settledAt;
-        long refundable;
-
-        Transaction(CardState card, long settledAt, long refundable) {
-            this.card = card;
-            this.settledAt = settledAt;
-            this.refundable = refundable;
-        }
-    }
-
     private final JobParameters parameters;
     private final Map<String, CardState> cards = new Object2ObjectOpenHashMap<>();
-    private final Map<String, Transaction> transactionsByEventId = new Object2ObjectOpenHashMap<>();
+    private final TransactionTable transactions = new TransactionTable();
     private final Map<String, Hold> openHoldsByEventId = new HashMap<>();
     private final List<Hold> racingHolds = new ArrayList<>();
     private final Map<String, String> internedCountries = new HashMap<>();
@@ -89,8 +79,8 @@ public final class CardModel {
     void visitState(StateVisitor visitor) {
         cards.values().forEach(card -> visitor.visitCard(card.describeCard()));
         openHoldsByEventId.values().forEach(visitor::visitHold);
-        transactionsByEventId.forEach((eventId, transaction) -> visitor.visitTransaction(
-                transaction.card.cardId, eventId, transaction.refundable, transaction.settledAt));
+        transactions.forEachTransaction((eventId, transaction) -> visitor.visitTransaction(
+                transaction.card().cardId, eventId, transaction.refundable(), transaction.settledAt()));
     }
 
     /** Applies the event of a card whose other state is not modeled. Holds do not depend on that state. */
@@ -113,7 +103,7 @@ public final class CardModel {
 
     private Status settlePayment(CardState card, Payment payment) {
         card.addSettlement(payment.eventTime(), payment.amount());
-        transactionsByEventId.put(payment.eventId(), new Transaction(card, payment.eventTime(), payment.amount()));
+        transactions.putTransaction(payment.eventId(), new Transaction(card, payment.eventTime(), payment.amount()));
         return Status.APPLIED;
     }
 
@@ -148,19 +138,22 @@ public final class CardModel {
     }
 
     private Status refundTransaction(CardState card, Payment payment, long watermark) {
-        Transaction transaction = transactionsByEventId.get(payment.referenceId());
+        String referenceId = Objects.requireNonNull(payment.referenceId());
+        Transaction transaction = transactions.findTransaction(referenceId);
         if (transaction == null
-                || transaction.card != card
-                || payment.eventTime() - transaction.settledAt >= parameters.retentionMs()) {
+                || transaction.card() != card
+                || payment.eventTime() - transaction.settledAt() >= parameters.retentionMs()) {
             return Status.NO_PURCHASE;
         }
-        if (parameters.isDeletable(transaction.settledAt, watermark)) {
+        if (parameters.isDeletable(transaction.settledAt(), watermark)) {
             card.deterministic = false;
         }
-        if (payment.amount() > transaction.refundable) {
+        if (payment.amount() > transaction.refundable()) {
             return Status.OVER_REFUND;
         }
-        transaction.refundable -= payment.amount();
+        transactions.putTransaction(
+                referenceId,
+                new Transaction(card, transaction.settledAt(), transaction.refundable() - payment.amount()));
         card.balance -= payment.amount();
         return Status.APPLIED;
     }

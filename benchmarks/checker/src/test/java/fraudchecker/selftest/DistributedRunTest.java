@@ -108,6 +108,14 @@ class DistributedRunTest {
                         .filter(score -> Identifiers.isHotKey(score.cardId()))
                         .count());
 
+        assertThat(logs.verifyModelledStages(WORKLOAD)).isEmpty();
+        RunLogs shortenedLogs = shortenModelLog();
+        assertThat(shortenedLogs.verifyOutput(WORKLOAD).passed()).isFalse();
+        DigestComparison.Result firstStage =
+                shortenedLogs.verifyModelledStages(WORKLOAD).get("first");
+        assertThat(firstStage.messages()).isEmpty();
+        assertThat(firstStage.topics().get("scores").actualCount()).isBetween(5000L, 5500L);
+
         Files.delete(directory.resolve("model-1.jsonl"));
         Files.delete(directory.resolve("watch-1.jsonl"));
         assertThat(new RunLogs(List.of(directory)).verifyOutput(WORKLOAD).messages())
@@ -127,6 +135,21 @@ class DistributedRunTest {
         assertThat(result.topics().entrySet().stream().flatMap(topic -> topic.getValue().defects().keySet().stream()
                         .map(defect -> topic.getKey() + " " + defect)))
                 .containsExactlyInAnyOrderElementsOf(expectedDefects);
+    }
+
+    @Test
+    void findsDefectInStagesBeforeEndOfModel() throws Exception {
+        JobOutput output = generateInput();
+        output.scores.removeIf(score -> score.eventId().equals("e10"));
+        publishAndWatch(output);
+
+        assertThat(shortenModelLog()
+                        .verifyModelledStages(WORKLOAD)
+                        .get("first")
+                        .topics()
+                        .get("scores")
+                        .defects())
+                .containsKey("missing");
     }
 
     @Test
@@ -211,6 +234,13 @@ class DistributedRunTest {
                             Collections.swap(output.scores, index, index + 1);
                         },
                         "scores out_of_order"));
+    }
+
+    /** Ends one model within the second stage. */
+    private RunLogs shortenModelLog() throws IOException {
+        Path file = directory.resolve("model-1.jsonl");
+        Files.write(file, Files.readAllLines(file).subList(0, 70));
+        return new RunLogs(List.of(directory));
     }
 
     private static Arguments createCase(String name, Consumer<JobOutput> corruption, String... expectedDefects) {

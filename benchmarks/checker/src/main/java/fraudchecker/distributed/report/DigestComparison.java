@@ -2,6 +2,7 @@ package fraudchecker.distributed.report;
 
 import fraudchecker.distributed.digest.Digest;
 import fraudchecker.distributed.digest.DigestTable;
+import fraudchecker.distributed.digest.EventBlocks;
 import fraudchecker.distributed.digest.OutputTopic;
 import fraudchecker.distributed.digest.RecordDigester;
 import fraudchecker.distributed.log.ModelEntry;
@@ -31,6 +32,8 @@ public final class DigestComparison {
             List<String> messages) {}
 
     private final long endIndex;
+    private final boolean hasLaterStages;
+    private final long endBlock;
 
     /** The timers of all lower buckets are due under the job's final watermark. */
     private final long firstOptionalBucket;
@@ -38,7 +41,10 @@ public final class DigestComparison {
     /** The timers of this and all higher buckets are not due. */
     private final long firstPrematureBucket;
 
-    public DigestComparison(Workload workload, long endIndex) {
+    /** With {@code hasLaterStages}, it ignores the output after {@code endIndex}, and the rejections, whose digests have no time. */
+    public DigestComparison(Workload workload, long endIndex, boolean hasLaterStages) {
+        this.hasLaterStages = hasLaterStages;
+        this.endBlock = new EventBlocks(workload).getBlock(endIndex);
         this.endIndex = endIndex;
         long highestWatermark = new EventGenerator(workload).getNominalTime(endIndex)
                 - workload.job().maxOutOfOrdernessMs()
@@ -107,10 +113,16 @@ public final class DigestComparison {
     private List<Digest> selectComparable(List<Digest> digests, OutputTopic topic) {
         return digests.stream()
                 .filter(digest -> digest.topic() == topic)
-                .filter(digest -> !topic.isWrittenByTimers()
-                        || digest.bucket() < firstOptionalBucket
-                        || digest.bucket() >= firstPrematureBucket)
+                .filter(this::isComparable)
                 .toList();
+    }
+
+    private boolean isComparable(Digest digest) {
+        if (digest.topic().isWrittenByTimers()) {
+            return digest.bucket() < firstOptionalBucket
+                    || (!hasLaterStages && digest.bucket() >= firstPrematureBucket);
+        }
+        return !hasLaterStages || (digest.topic() == OutputTopic.SCORES && digest.bucket() < endBlock);
     }
 
     private static void compareDigests(List<Digest> expected, List<Digest> actual, Findings findings) {

@@ -12,6 +12,7 @@ import fraudchecker.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,28 @@ public final class RunLogs {
     public DigestComparison.Result verifyOutput(Workload workload) {
         long endIndex =
                 stages.values().stream().mapToLong(Stage::endIndex).max().orElseThrow();
-        return new DigestComparison(workload, endIndex).compareLogs(modelEntries, flattenEntries(watchEntries));
+        return new DigestComparison(workload, endIndex, false).compareLogs(modelEntries, flattenEntries(watchEntries));
+    }
+
+    /** If a model has ended early, verifies the stages that all models have finished, and returns the result by the last one's name. */
+    public Map<String, DigestComparison.Result> verifyModelledStages(Workload workload) {
+        long modelEndIndex = modelEntries.stream()
+                .collect(Collectors.toMap(ModelEntry::share, ModelEntry::endIndex, Math::max))
+                .values()
+                .stream()
+                .reduce(Math::min)
+                .orElse(0L);
+        if (stages.values().stream().allMatch(stage -> stage.endIndex() <= modelEndIndex)) {
+            return Map.of();
+        }
+        return stages.values().stream()
+                .filter(stage -> stage.endIndex() <= modelEndIndex)
+                .max(Comparator.comparingLong(Stage::endIndex))
+                .map(stage -> Map.of(
+                        stage.name(),
+                        new DigestComparison(workload, stage.endIndex(), true)
+                                .compareLogs(modelEntries, flattenEntries(watchEntries))))
+                .orElse(Map.of());
     }
 
     /** Returns the scheduled duration of each stage, as one interval of {@code warmUpSeconds} unless that is 0, and then intervals of at most {@code maxSeconds}. */
