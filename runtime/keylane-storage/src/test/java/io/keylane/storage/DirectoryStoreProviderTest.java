@@ -2,7 +2,10 @@ package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.protocol.CheckpointId;
+import io.keylane.store.ShardPosition;
 import io.keylane.store.StateStore;
+import io.keylane.store.StateStores;
 import io.keylane.store.StoreMemory;
 import io.keylane.store.disk.FileStoreDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -28,6 +31,22 @@ class DirectoryStoreProviderTest {
     void deletesDataFileOfCorruptStoreIfReplacementNeedsTheSpace() throws IOException {
         assertThat(quarantineStore(directory.toFile().getUsableSpace() / 2))
                 .containsExactlyInAnyOrder("manifest", "manifest.copy");
+    }
+
+    @Test
+    void countsStoredShardsWithoutOpeningStore() throws IOException {
+        assertThat(StateStores.countStoredShards(directory)).isZero();
+        try (StateStore store =
+                StateStores.open(directory, new StoreMemory(4 << 20, 0), 1, new SimpleMeterRegistry())) {
+            for (int shard = 0; shard < 3; shard++) {
+                store.applySegment(shard, new ShardPosition(new CheckpointId(1, 1), 0), new byte[0]);
+            }
+            store.purgeShards(List.of(0L, 1L, 2L)).join();
+        }
+        assertThat(StateStores.countStoredShards(directory)).isEqualTo(3);
+
+        Files.write(directory.resolve(FileStoreDisk.MANIFEST_NAME), new byte[] {1, 2});
+        assertThat(StateStores.countStoredShards(directory)).isZero();
     }
 
     /** Replaces a store whose sparse data file has {@code dataBytes}, and returns the names of the files that are kept. */

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The main loop owns all replica state and calls these methods, unless one says otherwise. Blocking work runs on the
  * log loop (log writes), the log read loop (reads and deletions of log files), the apply loop (changes to the store),
- * the copy loop (snapshots), the digest loop (comparisons of replicas), the spill loop and readers.
+ * the copy loop (snapshots), the digest loop (comparisons of replicas), the spill loop and readers. Only cached keys
+ * are read on the main loop.
  */
 public final class StorageContext {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageContext.class);
