@@ -26,6 +26,18 @@ A node with 24 shards and a heap of 276 MiB needs only about 125 MiB beside it, 
 - **A tenth of the heap above its minimum is reserved** for the collector, and the JVM returns freed native memory every 10 s where it can. At 963 MiB, that adds about 55 MiB to the margin, by calculation.
 - **Large nodes keep 1,024 key groups,** although 64 shards per node would save a tenth of the storage CPU time. The count limits a job's tasks for good.
 
+## Result
+
+Half of the scale model on nodes of 845 MB, with default key groups, caches and log sizes; one verified run on six busy cores. The job got 92 key groups, and a node's resident size stayed below 723 of 805 MiB.
+
+| | Events/s | p99, ms |
+|---|---|---|
+| The preload of 62 million events, per 3 minutes | 100,000 | 3,146 with the cold start; 199; 204; 287 |
+| 89 s after it, at 0.12 device reads per event; the worst second | 70,000 | 309 |
+| The minute after the kill of one node, at 0.18; the worst second | 70,000 | 958, while other processes filled the cores |
+
+The full scale model, and its retention period after the preload, did not run with these settings.
+
 ## G1's refinement
 
 One cluster with 16,384 shards per node, mostly idle, for one minute. One node had the workers' options against concurrent refinement.
