@@ -85,6 +85,8 @@ These ran on the builds that turned each part on, and found no bug of the protoc
 - A live worker capped an adopted epoch at its own durable one, so a failed job kept committed output until its next attempt. It now publishes it.
 - An import's first check could seal a job with a lost worker, which then got no attempt until the import's end. Only the last step holds it now.
 
+On real processes, `keylane chaos --seed=12 --seconds=150 --rate=1000` passed with 3 workers, 4 storage nodes and local recovery. So did 23 end-to-end tests of nine classes in a build whose default was `elastic`.
+
 `SealPlantedBugTest` has six simplifications, each with a scripted scenario: the recorded epoch, one answer, unverified answers, no tail copy, only the first shard, and adopted `JOB_WIDE` epochs.
 
 Scenarios that assumed a Raft entry per commit had to change. None of their limits did.
@@ -95,4 +97,5 @@ Scenarios that assumed a Raft entry per commit had to change. None of their limi
 | Open epochs of a slow worker or guest | The directive's trigger limits them | They are counted in the lane's reports |
 | Uncommitted input on slow machines | The record is the commit | `CommittedInput` observes the quorums |
 | Uncommitted records of a lost worker | Without reports, it commits nothing | Its segments reach only one replica |
+| The watermark of a lost worker | The other lanes' watermarks pass it by themselves | Its partitions are withheld first, in a scenario of its own |
 | No partial checkpoint during an import | An import detects commits by the record | The state refuses the import before a seal |

@@ -85,7 +85,7 @@ class LocalRecoveryPlantedBugTest {
                                         "engine.exchange.ExchangeInbox",
                                         "last == null ? sender.watermark : last.watermark()",
                                         "Exchange.NO_WATERMARK_INPUT")),
-                        "discardsUncommittedRecordsAndSegmentsOfLostWorker",
+                        "holdsWatermarkOfLostWorkerDuringMove",
                         "P4"),
                 Arguments.of(
                         named(

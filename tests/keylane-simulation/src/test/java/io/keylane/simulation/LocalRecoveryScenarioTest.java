@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.state.Attempt;
 import io.keylane.protocol.HistoryPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
@@ -15,6 +16,7 @@ import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.TestCluster;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LongSummaryStatistics;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +92,22 @@ class LocalRecoveryScenarioTest extends Scenario {
         withholdReportsOfLastWorker();
 
         assertRecoveryWithoutRestart(1);
+    }
+
+    @Test
+    void holdsWatermarkOfLostWorkerDuringMove() {
+        Attempt attempt = cluster.getJobRecord().attempt();
+        attempt.partitions().stream()
+                .filter(partition ->
+                        Arrays.stream(attempt.workers().get(3).tasks()).anyMatch(task -> task == partition.task()))
+                .forEach(partition -> cluster.getInput()
+                        .withholdPartition(partition.position().partition()));
+        runWithInput(Duration.ofSeconds(1));
+
+        getWorker(3).retire();
+        runWithInput(Duration.ofSeconds(2));
+
+        assertThat(cluster.getChecker().getMoveCount()).isOne();
     }
 
     @Test
