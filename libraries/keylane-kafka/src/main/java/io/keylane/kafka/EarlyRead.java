@@ -14,11 +14,15 @@ final class EarlyRead implements BooleanSupplier {
     /** The next attempt withholds the records instead, so that its checkpoints complete while Kafka is unreachable. */
     private static final long TIMEOUT_MILLIS = 4000;
 
+    /** A longer time between two calls is a pause of this process or a slow drain, which must not cause a rollback. */
+    private static final long MAX_CALL_INTERVAL_MILLIS = 250;
+
     private final String topic;
     private final ReleaseState state;
     private final FetchQueue queue;
     private final Runnable wakeFetcher;
-    private long deadlineMillis;
+    private long lastCallMillis;
+    private long waitedMillis;
 
     EarlyRead(String topic, ReleaseState state, FetchQueue queue, Runnable wakeFetcher) {
         this.topic = topic;
@@ -43,8 +47,11 @@ final class EarlyRead implements BooleanSupplier {
         if (state.isCheckDeferred()) {
             state.requireCheck();
             wakeFetcher.run();
-            deadlineMillis = nowMillis + TIMEOUT_MILLIS;
-        } else if (nowMillis > deadlineMillis) {
+        } else {
+            waitedMillis += Math.min(nowMillis - lastCallMillis, MAX_CALL_INTERVAL_MILLIS);
+        }
+        lastCallMillis = nowMillis;
+        if (waitedMillis > TIMEOUT_MILLIS) {
             throw createRollback("was not confirmed within %d ms to have only".formatted(TIMEOUT_MILLIS));
         }
         return false;

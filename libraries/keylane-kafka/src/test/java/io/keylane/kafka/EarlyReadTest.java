@@ -64,6 +64,17 @@ class EarlyReadTest extends BrokerFixture {
                 .hasMessageContaining("was not confirmed");
     }
 
+    @Test
+    void keepsHoldThroughPauseOfTask() throws Exception {
+        readWithDelayedCheck(5000);
+        assertThat(reader.holds).noneMatch(BooleanSupplier::getAsBoolean);
+        Thread.sleep(4200);
+        // The delays of a connection's requests would add up.
+        broker.getProxy().setRequestDelay(apiKey -> 0);
+
+        reader.awaitHolds();
+    }
+
     private void readWithDelayedCheck(long delayMillis) throws Exception {
         broker.getProxy().setRequestDelay(apiKey -> apiKey == ApiKeys.LIST_OFFSETS ? delayMillis : 0);
         produceValue("b");
