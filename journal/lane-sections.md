@@ -43,3 +43,27 @@ needed over 10 s to catch up. Now a sender that exceeds a grant pushes to that r
 
 Pulls miss the limit of 1.25 times the aligned p99, and save nothing here. So up to 12 lanes use frames. Whether output depends on remote records is measured, not derived from the graph:
 the fraud job's merchants have a sink, but only timers write to it.
+
+At 50 workers with shuffled scores (4 s after 4 s), frames took 26% of a worker's main loop and pulls 10%. Both settled at a p99 of 450 to 500 ms, but pulls started worse: 1,779 against 888 ms in the first second.
+
+## A slow receiver
+
+One of 14 workers was 30 times slower for 4 s, without other stalls.
+
+| | Highest p50 of a second | Latency over 10 s | A source's seconds without credit |
+|---|---|---|---|
+| Frames | 2,764 | 203 / 3,628 | 4.2 |
+| Pulls | 327 | 168 / 3,181 | 1.1 |
+
+The p99 is the slow worker's own cards. The hot card's partition was still throttled, for up to 3 s. My first two runs of this showed almost no effect, because the model redraws each machine's speed and so undid the fault.
+
+## Local recovery
+
+The logged grants count the bytes of a moved lane's former process. So that lane and its peers return to frames, and all other pairs keep pulling. Senders retain their elements until the receiver's
+section confirms the cursor. With one of 20 workers killed, a worker then sent 21 frames per second instead of 237; the p99 was 343 against 322 ms.
+
+## Not solved
+
+- A slow key has no buffer, so it throttles its senders as before. Isolating it needs cursors within an epoch, or per task.
+- A lane admits sections up to its tasks' limits, about 70 ms of work and three times that for a hot key, and not only one interval.
+- Frames remain for job-wide epochs, small clusters, exhausted grants and moved lanes.

@@ -31,8 +31,10 @@ public final class SectionReader {
     /** One replica set is polled per tick. */
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** The shortest automatic checkpoint interval. */
-    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    /** A replica set is polled once per epoch, within the range of the automatic checkpoint interval. */
+    private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The lane for which the sections are read. */
     public interface Receiver {
@@ -45,7 +47,7 @@ public final class SectionReader {
         /** Returns whether a barrier waits for the sender's next section. It is then polled at each tick. */
         boolean isAwaited(int senderIndex);
 
-        /** Returns whether remote records produce output. Each replica set is then polled once per epoch. */
+        /** Returns whether remote records produce output. Each replica set is then polled at the shortest interval, and none waits for its turn. */
         boolean hasRemoteOutput();
 
         /** Receives an intact section. It may repeat an earlier one. */
@@ -72,6 +74,7 @@ public final class SectionReader {
     private final RequestTable<ReplicaSet> table;
     private final BitSet excludedSenders = new BitSet();
     private Placement placement;
+    private long pollIntervalNanos = MIN_POLL_INTERVAL_NANOS;
     private List<ReplicaSet> replicaSets = List.of();
     private EventLoop.@Nullable ScheduledAction timer;
 
@@ -152,6 +155,10 @@ public final class SectionReader {
         groupSenders();
     }
 
+    public void setEpochInterval(long intervalNanos) {
+        pollIntervalNanos = Math.max(MIN_POLL_INTERVAL_NANOS, Math.min(MAX_POLL_INTERVAL_NANOS, intervalNanos));
+    }
+
     /** Ends the requests for the sender's sections. */
     public void removeSender(int senderIndex) {
         excludedSenders.set(senderIndex);
@@ -192,14 +199,15 @@ public final class SectionReader {
     private void handleTick() {
         start();
         long nowNanos = context.loop().getNanos();
+        boolean hasRemoteOutput = receiver.hasRemoteOutput();
+        long intervalNanos = hasRemoteOutput ? MIN_POLL_INTERVAL_NANOS : pollIntervalNanos;
         ReplicaSet oldest = null;
         for (ReplicaSet replicaSet : replicaSets) {
             if (replicaSet.isPolling) {
                 continue;
             }
-            boolean isDue = nowNanos - replicaSet.pollNanos >= POLL_INTERVAL_NANOS - TICK_NANOS / 2;
-            if ((isDue && receiver.hasRemoteOutput())
-                    || replicaSet.senderIndexes.stream().anyMatch(receiver::isAwaited)) {
+            boolean isDue = nowNanos - replicaSet.pollNanos >= intervalNanos - TICK_NANOS / 2;
+            if ((isDue && hasRemoteOutput) || replicaSet.senderIndexes.stream().anyMatch(receiver::isAwaited)) {
                 pollReplicaSet(replicaSet, nowNanos);
             } else if (isDue && (oldest == null || replicaSet.pollNanos - oldest.pollNanos < 0)) {
                 oldest = replicaSet;

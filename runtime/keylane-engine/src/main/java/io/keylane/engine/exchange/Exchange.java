@@ -240,7 +240,7 @@ public final class Exchange implements ReplayTarget {
     /** Receives a directive whose checkpoint is of the lane's current attempt. */
     public void recordCommits(ControlMessage.WorkerDirective directive) {
         if (pulls != null) {
-            pulls.recordCommits(directive);
+            pulls.applyDirective(directive);
         }
         raiseCommittedEpochs(directive::getCommittedEpoch);
     }

@@ -1,6 +1,7 @@
 package io.keylane.engine.exchange;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.LaneSchedule;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import io.keylane.protocol.runtime.EventLoop;
@@ -162,7 +163,11 @@ final class SectionPulls implements SectionReader.Receiver {
         streamsByPeer.values().forEach(stream -> stream.releaseElements(committedEpoch));
     }
 
-    void recordCommits(ControlMessage.WorkerDirective directive) {
+    void applyDirective(ControlMessage.WorkerDirective directive) {
+        LaneSchedule schedule = directive.schedule();
+        if (reader != null && schedule != null) {
+            reader.setEpochInterval(schedule.intervalNanos());
+        }
         for (int index = 0; index < recordedCommits.length; index++) {
             var commit = new CheckpointId(directive.completed().attempt(), directive.getCommittedEpoch(index));
             recordedCommits[index] = commit.isAfter(recordedCommits[index]) ? commit : recordedCommits[index];
