@@ -79,3 +79,5 @@ On the recorded epochs of 0.5.0, the two methods agree, so the columns above can
 The leader's phases need a report from each worker for each epoch, which is load on the leader, and common epoch numbers. The trace's cost was not measured; it is one object and seven timers per epoch.
 
 **Limits.** The report knows nothing of a record before its read or after its publication, apart from the unread input and the relay. The probe for stalls sees only those of 10 ms and more, which were a small part of the stolen time.
+
+**The hot card's model** filled its 6 GB after 600 s of stages, and then only collected garbage. Its transactions are now in sorted arrays: the same digests, in 3.4 GB after 1,000 s. The memory still grows, by about 3 MB per second of load.

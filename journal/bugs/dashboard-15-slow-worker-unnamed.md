@@ -8,4 +8,4 @@
 
 **Fix.** Each worker reports the mean latency of a record in each phase, weighted by the time for which its epochs were open. The leader ranks workers by the phases that wait for no other worker: with aligned epochs, all totals are about equal. It takes the median of five seconds, so one stall makes no finding. The finding needs twice the median worker's time and 75 ms more, and yields to any other cause of a delay.
 
-**Test.** `DiagnosisScenarioTest.namesWorkerThatIsPausedHalfOfTheTime`, and `MonitoringIT` in a browser.
+**Test.** `DiagnosisScenarioTest.namesWorkerThatIsPausedHalfOfTheTime`, seen failing, and `MonitoringIT` in a browser. On real processes, the paused worker had 137 to 144 ms against 61, so that case only just makes a finding; its name is shown in any case.

@@ -8,4 +8,4 @@
 
 **Fix.** The table says "n/a" while the rates are unknown, and for 4 s after the page sees a new attempt.
 
-**Test.** None: it was not checked in a browser.
+**Test.** None in CI. It was checked once in Chromium, with a killed worker of the fraud job.

@@ -56,7 +56,7 @@ final class FullSizeOptions {
 
     @Option(
             names = "--leader-cost",
-            description = "Multiplies the coordinators' time per message, which is that of 0.5.0.")
+            description = "Multiplies the coordinators' time per message. 0.5.0 had 1.3.")
     double leaderCostFactor = 1;
 
     @Option(names = "--fetch-ms", description = "The time between two fetches of a partition.")

@@ -6,7 +6,7 @@ import java.util.Locale;
 enum MachineRole {
     WORKER(4, 0.2, 2.2, 30, 0),
     STORAGE(4, 0.7, 1.6, 30, 0),
-    COORDINATOR(2, 0.1, 1.2, 130, 0.25),
+    COORDINATOR(2, 0.1, 1.2, 100, 0.25),
     BROKER(4, 0, 2, 0, 0);
 
     final int coreCount;
