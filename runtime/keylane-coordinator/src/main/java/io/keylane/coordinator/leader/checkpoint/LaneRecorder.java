@@ -23,6 +23,9 @@ public final class LaneRecorder {
     /** With lookups, the interval is this much per worker and storage node, each of which gets a directive per record. */
     private static final Duration LOOKUP_INTERVAL_PER_NODE = Duration.ofMillis(2);
 
+    /** Limits the Raft entries of a small job, whose lanes report each commit. */
+    private static final Duration MIN_LOOKUP_RECORD_INTERVAL = Duration.ofMillis(40);
+
     /** How far lanes may lead the slowest recorded one, so that output continues without coordinators. */
     private static final Duration MAX_LEAD = Duration.ofSeconds(20);
 
@@ -105,7 +108,8 @@ public final class LaneRecorder {
     public boolean isLookupRecordDue() {
         return schedule != null
                 && schedule.lookupIntervalNanos() > 0
-                && context.clock.getNanos() - recordNanos >= schedule.lookupIntervalNanos();
+                && context.clock.getNanos() - recordNanos
+                        >= Math.max(MIN_LOOKUP_RECORD_INTERVAL.toNanos(), schedule.lookupIntervalNanos());
     }
 
     private static long computeLookupIntervalNanos(JobRecord job) {
