@@ -19,6 +19,7 @@ Output, remote records and the epoch clock do not wait.
 - **Age.** A result is as old as the last record. With lookups, the leader records every 2 ms per worker and storage node, and lanes report as often: 10 ms for five nodes, and 196 ms for 98.
 - **Memory.** Tasks keep their writes for about two such intervals, instead of one epoch.
 - **A silent leader** must not stop the output through full caches. If a task waits for memory and no record has come for 1 s, the lane lifts the limit until the next one. Its lookups get 503 meanwhile.
+- **Without a leader,** a replica searches its staged segments for each key, on the main loop. Lanes stage for up to 20 s then, an estimated 36,000 entries per shard at full size. So it gives up beyond 128 KiB, and the key gets 503.
 
 ## Decision 2: a result names its lane's checkpoint
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.LookupMessage.KeyQuery;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
@@ -88,6 +89,19 @@ final class LookupTest {
     void marksResultAsFinalUnlessStagedSegmentClearsItsCollection(String clearedKey, boolean isFinal) {
         byte[] entries = StorageProbe.encodePrefixDelete("\2" + (char) clearedKey.length() + clearedKey);
         probe.sendSegments("a", new CheckpointId(1, 2), job.completed, List.of(new Segment(0, entries, new byte[0])));
+        cluster.runFor(200);
+
+        assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-1 old old");
+        assertThat(results.get(0).isFinal()).isEqualTo(isFinal);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LANE,2,true", "LANE,200,false", "JOB_WIDE,200,true"})
+    void searchesLimitedBacklogOfLaneForFinalResult(EpochKind kind, int epochCount, boolean isFinal) {
+        Segment segment = StorageProbe.createSegment(0, Map.of("\2\1on", "x".repeat(1000)), "");
+        for (int epoch = 2; epoch < 2 + epochCount; epoch++) {
+            probe.sendLaneEpoch("a", new CheckpointId(1, epoch), new CheckpointId(1, epoch - 1), kind, null, segment);
+        }
         cluster.runFor(200);
 
         assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-1 old old");

@@ -16,13 +16,18 @@ import java.util.stream.Stream;
 
 /** Decides whether a segment that a replica has received could change the result of a lookup. It runs on the main loop. */
 final class StagedChanges {
+    /** Lanes stage hundreds of epochs without a leader. To search them all for each key would delay the job's acknowledgments. */
+    private static final int MAX_SEARCHED_LANE_BYTES = 128 << 10;
+
     private StagedChanges() {}
 
     /** A staged segment's checkpoint may be complete, and has a watermark that only the coordinators know. */
     static boolean canChangeResult(ShardReplica shard, KeyQuery query, KeyResult result) {
         if (shard.getTip().equals(result.checkpoint())) {
             return false;
-        } else if (!shard.getCommitted().equals(result.checkpoint()) || result.hasExpiringCell()) {
+        } else if (!shard.getCommitted().equals(result.checkpoint())
+                || result.hasExpiringCell()
+                || shard.exceedsStagedLaneBytes(MAX_SEARCHED_LANE_BYTES)) {
             return true;
         }
         List<byte[]> prefixes = listStatePrefixes(query).stream()

@@ -175,6 +175,18 @@ public final class ShardReplica {
         return staged.isEmpty() ? committed : staged.getLast().position().checkpoint();
     }
 
+    /** Returns whether the staged segments that a lane may commit have more than {@code maxBytes} of entries. */
+    public boolean exceedsStagedLaneBytes(long maxBytes) {
+        long byteCount = 0;
+        for (StagedSegment segment : staged) {
+            byteCount += segment.getKind() == EpochKind.JOB_WIDE ? 0 : segment.entryBytes();
+            if (byteCount > maxBytes) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether {@code condition} accepts the entries of a staged segment, or those of one are not in memory. */
     public boolean mayHaveStagedEntries(Predicate<byte[]> condition) {
         return staged.stream()
