@@ -5,7 +5,7 @@ One file per design decision: the problem, the options with their numbers, and w
 
 | Component | Decisions |
 |---|---|
-| Execution | [execution-model](execution-model.md), [cache-and-timers](cache-and-timers.md), [collections](collections.md), [chained-keyby](chained-keyby.md), [task-threads](task-threads.md), [execution-units](execution-units.md), [timer-pacing](timer-pacing.md), [windows-and-time](windows-and-time.md), [rolling-state](rolling-state.md), [backfill](backfill.md), [bounded-input](bounded-input.md), [event-time-faults](event-time-faults.md), [worker-cpu](worker-cpu.md), [record-path](record-path.md), [external-calls](external-calls.md) |
+| Execution | [execution-model](execution-model.md), [cache-and-timers](cache-and-timers.md), [collections](collections.md), [chained-keyby](chained-keyby.md), [task-threads](task-threads.md), [execution-units](execution-units.md), [record-batches](record-batches.md), [worker-wake-ups](worker-wake-ups.md), [timer-pacing](timer-pacing.md), [windows-and-time](windows-and-time.md), [rolling-state](rolling-state.md), [backfill](backfill.md), [bounded-input](bounded-input.md), [event-time-faults](event-time-faults.md), [worker-cpu](worker-cpu.md), [record-path](record-path.md), [external-calls](external-calls.md) |
 | Exchange and flow control | [exchange](exchange.md), [flow-control](flow-control.md), [input-limit](input-limit.md), [stall-buffers](stall-buffers.md), [lane-sections](lane-sections.md), [lane-cuts](lane-cuts.md) |
 | Checkpoints and coordinators | [lanes](lanes.md), [lane-commits](lane-commits.md), [lane-seals](lane-seals.md), [lane-lookups](lane-lookups.md), [elastic-checkpoints](elastic-checkpoints.md), [local-recovery](local-recovery.md), [elastic-on-separate-machines](elastic-on-separate-machines.md), [elastic-by-default](elastic-by-default.md), [checkpoint-commit-cost](checkpoint-commit-cost.md), [coordinator-commands](coordinator-commands.md), [coordinator-durability](coordinator-durability.md), [coordinator-states](coordinator-states.md), [raft-transport](raft-transport.md), [five coordinators](five-coordinators.md), [fixed costs](fixed-costs.md), [rescaling](rescaling.md), [restarts-for-load](restarts-for-load.md), [partial-failures](partial-failures.md), [slow-worker-handovers](slow-worker-handovers.md), [diagnosis](diagnosis.md) |
 | Network | [channels](channels.md), [transport](transport.md), [tagged-fields](tagged-fields.md) |
