@@ -16,3 +16,7 @@ and the fixed work per round, epoch and task was paid ten times. An experiment w
 Limits that the manual states per task are multiplied by the tasks per unit, so a worker's total does not change: concurrent calls, reads in flight, the timer rate and a backfill's rate.
 
 `ThreadLayout`, which gave a hot task a thread of its own, is deleted. Each unit has a thread, and the planner already moves other key groups away from a hot one.
+
+## Result
+
+At full size, one run of `8ab80ca4` took 9.2 us per event in the task threads, where 0.5.0 had taken 16.1. That is not this change alone: the run also had lanes, checkpoints of 100 ms, and machines without stolen time.

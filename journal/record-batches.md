@@ -36,7 +36,7 @@ Unless stated, builds took turns on one core in `TaskBenchmark`, patched to enco
 | Cause | Evidence |
 |---|---|
 | Its control had the experiment's flags and counters | That control took 7% more than the product. The prototype took 15% less than its control, and **9% less than the product**. |
-| It had no deadline | Its pairs ran on overloaded cores, where many reads take over 16 ms. A record that misses the deadline gets a key queue, and its cell then arrives at cold objects. In a repetition of that pair (8.95 to 6.95 us), the control spent a quarter of its samples in ready queues. |
+| It had no deadline | Its pairs ran on overloaded cores, where many reads take over 16 ms. A record that misses the deadline gets a key queue, and its cell then arrives at cold objects. In a repetition of that pair (8.95 to 6.95 us), ready queues had 23% of the control's samples and 6% of the prototype's. |
 | It had no write set, limits or key queue | Of the 9 points, by sampled category: applying effects 3.9, bodies and lookups 2.0, submission 1.8, prefetch 1.8. |
 
 One implementation for all features needs the write set and its limits, so arrays could keep about half of the 9%. That is 3% of a worker, for a second representation of each pending record and read.
@@ -48,8 +48,9 @@ One implementation for all features needs the write set and its limits, so array
 | The deadline is 2.5 hedge delays instead of 16 ms (`WindowDelay`) | -1.4%. Real processes on an idle machine: 10.06, 9.11, 9.03 before and 8.97, 9.27, 8.71 after, at an equal p50. On overloaded cores, a fixed 32 ms gave 7.98 to 7.15 in one pair. | Kept |
 | 256 records and 512 lookups per prefetch, instead of 48 and 128 | -1.7% | Kept |
 | Also 256 records per poll, instead of 128 | -1.6% more | Kept |
-| Also 256 blocked records per prefetch and turn | -1.3% more | Kept |
-| Twice those sizes | -0.3% more | Not kept |
+| Also 256 blocked records per prefetch and turn | -1.3% more than the first of these rows | Kept |
+| 512 records per poll and prefetch | -0.3% more | Not kept |
+| The three kept sizes together | -3.7% | |
 | A hot key's next record gets the written object (`RecentValue`), with 95% of the events on one card | -1.9% of both tasks, which also parse and run the merchants | Kept |
 | The keys of reads share arrays, and a pinned read keeps its entry's address | -1.3% | Not kept: each cache method needs offsets |
 | Also, a put serializes directly into the write set | 0% | Not kept |
@@ -62,6 +63,22 @@ A record of a job whose callbacks make requests waits only 1.4 hedge delays, as 
 
 An experiment encoded it once per batch, and saved 12% of that thread. But a value that cannot be encoded, or is too large, must fail its own record before that has any effect.
 A later overwrite would hide it, so the result would depend on the batches. `RecentValue` only skips the decoding, and compares bytes, so it needs no invalidation.
+
+## In a cluster, the gain is within the noise
+
+`headline --sampled --seconds 35 --workload-set cards=2000000`, alternately with 0.5.0 and with `flink-local/backlog` on equally many events, on that machine. All runs were verified.
+The new build is `cc0c3a71`, which also has changes to storage nodes and the Kafka connector. Its workers have as many threads as tasks, so they merge none.
+
+| | 0.5.0 | `cc0c3a71` | Flink |
+|---|---|---|---|
+| Workers, us per event | 13.7, 11.6, 14.0 | 13.4, 12.1, 14.5 | |
+| Their task threads | 9.58, 8.08, 9.80 | 9.28, 8.49, 10.18 | |
+| Events per CPU-second | 35,097; 44,335; 35,635 | 38,239; 41,919; 35,001 | 27,602; 31,632; 27,043 |
+| p99, ms | 198, 185, 207 | 236, 181, 209 | |
+
+The host moves all three by a fifth, and the changes are worth about 4% of a worker. At this rate a round has about 70 events, so it seldom fills the larger batches.
+
+These runs also needed a fix in the checker. It took seconds of frequent commits for one burst, and so reported 294,000 to 338,000 events/s at a fixed 300,000. Earlier figures for events per CPU-second from short runs may have that error.
 
 ## What stands in the way
 

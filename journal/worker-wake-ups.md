@@ -36,7 +36,7 @@ Commit `92de72dc` has that design.
 - **Migrating threads lose their caches.** Pinning gained nothing.
 - **The batches wake the tasks.** Half as many batches saved only a tenth of their wake-ups. The timer of hedges is the likely cause of most others; that was not measured.
 
-## Next
+## Fewer threads
 
-Two threads saved 12% at 58% utilization, but missed the latency limit, because one of them has the hot card. A worker at full size needs about half a core for its tasks, and has four threads.
-So the planner should use only as many [execution units](execution-units.md) as the load needs. That needs cheap moves, which lanes are to provide. Until then, `worker.threads` does it by hand.
+Two threads saved 12% at 58% utilization, but missed the latency limit, probably on the hot card's thread. I expected that gain at full size too, where a worker needs under half a core for its four
+[execution units](execution-units.md). One run there with `worker.threads=2` showed none, so the default stays.
