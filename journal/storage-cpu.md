@@ -232,3 +232,18 @@ The rest of the best run was 2.95 us for flushes, 1.86 for apply, 0.43 for the l
 
 The risk is a blocked main loop. `InlineReadPolicy` hands the reads back for a second after any device read, or a batch of over 10 ms, and keeps them below a third of the loop's time.
 So an unnoticed eviction blocks the loop for one batch. Scans stay on the readers, because they may sort a memtable. State on the device gains nothing; that needs lookups that can be suspended.
+
+## Flush copies with TLS
+
+A prototype on release 0.5.0, which is not in the repository, lets the second and third replica copy each flushed run and verify it by a sum of entry hashes, without sorting. The guess was that TLS would cost as much as that saves. **It does not.**
+Three alternating, verified runs each on an idle machine, of `benchmarks/run headline-tls --sampled --seconds 40 --workload-set cards=4000000 --set job.key-groups=256`:
+
+| | Local flushes | Copies |
+|---|---|---|
+| Storage events per CPU-second | 76,300; 88,100; 94,500 | 90,200; 97,300; 97,300 |
+| The same per that of the unchanged workers | 1.09; 1.17; 1.16 | 1.24; 1.23; 1.22 |
+| Flushes and copies, us per event | 4.20; 2.89; 2.62 | 2.12; 1.90; 1.93 |
+| Main loop | 3.41; 3.14; 2.88 | 3.64; 3.37; 3.35 |
+| p99, ms | 192; 176; 181 | 196; 189; 209 |
+
+That is about 6% of a storage node, or 0.6 us, for a p99 that is about 15 ms higher. It was not built: the runs used loopback, and between zones each copied byte also costs kernel time and traffic. A run on separate machines should decide.
