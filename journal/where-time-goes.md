@@ -2,6 +2,50 @@
 
 An earlier table was measured [on one machine](where-time-goes-on-one-machine.md), where the processes were busy and the answer was another.
 
+## Lanes that commit by their quorum
+
+`8ab80ca4` ran with `checkpoint.mode=elastic` and otherwise its defaults, on 157 other machines and 400 million cards. It had [quorum commits](lanes.md), one unit per thread, both changes of the Kafka connector and no restart for load, but still pushed frames.
+**These machines were much quieter:** none lost over 0.05 cores to the hypervisor, and the relay had 22 / 36 ms instead of 38 / 141. So 0.5.0 ran on them too, with 100 million cards. Each column is one verified run, without its first 10 s.
+
+| | 0.5.0, defaults; 120 s | Lanes; 180 s | The limit, and how it is counted |
+|---|---|---|---|
+| **A payment, p50 / p99, ms** | **167 / 782** | **136 / 215** | **About 41 / 55:** the relay's 22 / 36, plus an estimated 19 for one read and one quorum write |
+| p99.9; the hot card's p99 | 1,221; 1,057 | 954; 242 | The relay: 303; 43 |
+| **CPU time per event, us** | **43** | **33** | 7, as below |
+| Restarts without a fault | 1 | 0 | |
+| The leader's messages per second | 8,003 | 1,887 | |
+| **Ms from the read until half, 90% and all lanes have** closed the epoch | | 52, 77, 96 | 0 |
+| drained | | 83, 110, 127 | About 20 |
+| staged, and so committed | | 102, 129, 146 | About 30 |
+| published | | 108, 138, 157 | |
+| The long tail | | 19 | |
+| **The median worker's 4 cores:** computing; in the kernel; idle | 0.86; 0.87; 2.3 | 0.55; 0.49; 3.0 | The relay: 0.16; 0.13; 3.7 |
+| Its sent packets per second | 8,549 | 3,975 | The relay: 832 |
+| Its threads, us per event: tasks, main loop, fetchers | 12.4, 7.4, 2.8 | 9.2, 5.1, 0.75 | |
+| The median storage node's cores, and its disk's busy time | 0.53; 0.58 | 0.46; 0.50; 3.0; 3.7% | |
+| Its threads: main loop, reads, flushes, apply, log | 6.2, 3.4, 3.0, 1.4, 1.1 | 4.8, 3.9, 2.8, 1.25, 0.4 | |
+| Sources wait for input | | 97% | |
+| **Why the last were last** | | More work: the hot card's worker, with 3.6 times the input, was last at 29% of the instants. Otherwise the phase of each lane's timer decided. | |
+
+**The machines still mostly wait, now by choice.** Half of a payment's time in the job is the wait for its epoch to close, because `checkpoint.interval=auto` chose 100 ms to save CPU time. The drain follows with 27 ms, and staging with 18.
+The p99.9 comes from nine episodes of 0.4 to 2.8 s in single partitions, without a slow phase in the median lane. In one, a worker logged an unreachable broker, and the relay had gaps of 0.9 s too. Their cause was not traced.
+
+The same state then served these variants, each once, after a restart of all nodes and 30 s of load. The state was larger each time, and merges had begun.
+
+| Variant | Seconds | p50 / p99, ms | CPU time, us | Wait for the commit, p50 / p99 | The leader's messages/s |
+|---|---|---|---|---|---|
+| Lanes, `worker.threads=2` | 70 | 138 / 215 | 35 | 0 / 1 | 1,826 |
+| Elastic with commits by Raft, so all changes but the quorum commit. `auto` chose 32 ms. | 70 | 154 / 254 | 42 | 54 / 136 | 8,281 |
+| Lanes, `checkpoint.interval=40ms` | 60 | 98 / 154 | 44 | 0 / 1 | 1,858 |
+| Aligned, the default; unverified | 60 | 141 / 975 | 46 | 38 / 426 | 8,152 |
+
+So the quorum commit alone gains about 56 / 100 ms at equal CPU time, or a fifth of the CPU time at a lower latency.
+
+**A killed worker,** unverified: all lanes restarted, scores stopped for 2.0 s, the median partition was normal 6 s after the kill, and the hot card 10 s after it. A seal of 50 idle lanes took 71 ms.
+
+**What failed.** The hot card's model ran out of heap after 600 s of load, so the last two stages are unverified, although scores and rejections add up to the 1,822 million events.
+A rehearsal with one coordinator stalled for good: its term never counted as verified, so no replica was confirmed. The simulation has no Ratis, and could not show that.
+
 ## Release 0.5.0
 
 Release 0.5.0 (`a5730274`, with a patch that logged its epochs) ran the fraud job at 2 million events/s on one set of 157 virtual machines, with TLS, three replicas of Kafka and of the state, and the storage latency `remote`: 50 workers, 48 storage nodes, 36 brokers and 10 load hosts of 4 cores, and 3 coordinators and 10 model hosts of 2.
