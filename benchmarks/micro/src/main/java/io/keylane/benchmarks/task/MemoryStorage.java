@@ -119,8 +119,7 @@ final class MemoryStorage implements Transport {
         }
         resultsByTickCount.forEach((tickCount, results) -> scheduleResponse(
                 tickCount,
-                new StorageMessage.ReadResponse(
-                        request.client(), StorageMessage.Status.OK, results.toByteArray())));
+                new StorageMessage.ReadResponse(request.client(), StorageMessage.Status.OK, results.toByteArray())));
     }
 
     private StorageMessage answerScan(StorageMessage.ScanRequest request) {

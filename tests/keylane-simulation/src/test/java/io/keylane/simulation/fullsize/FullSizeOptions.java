@@ -54,9 +54,7 @@ final class FullSizeOptions {
     @Option(names = "--pushing-lanes", description = "With more lanes, they pull their records from storage.")
     int maxPushingLaneCount = ExchangeSettings.DEFAULT.maxPushingLaneCount();
 
-    @Option(
-            names = "--leader-cost",
-            description = "Multiplies the coordinators' time per message. 0.5.0 had 1.3.")
+    @Option(names = "--leader-cost", description = "Multiplies the coordinators' time per message. 0.5.0 had 1.3.")
     double leaderCostFactor = 1;
 
     @Option(names = "--fetch-ms", description = "The time between two fetches of a partition.")
