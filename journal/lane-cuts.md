@@ -22,3 +22,8 @@ the record of the cut to show P as published, which takes delayed reports.
 
 Stops, handovers, edits, idle jobs and the end of input still take job-wide epochs. Their sources are paused or empty, so a cut would gain no latency. It is needed only to delete frames.
 A stop by a cut needs `epochLimit` at the cut, so that the seal finds nothing after it.
+
+## A livelock of job-wide epochs
+
+Pulled seed 2123 never finished its bounded input. Each of its epochs took longer than the checkpoint timeout. A declined epoch is still recorded, but never as aligned, and each such record made room for a trigger.
+So the newest epoch, which is never declined, was never the one that completed. A scenario with slow acknowledgments and frames showed the same. The leader now triggers nothing after an aligned epoch while declined ones are open.

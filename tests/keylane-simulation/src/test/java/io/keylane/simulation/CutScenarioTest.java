@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.protocol.EpochKind;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.ExchangeMessage.Frame;
+import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage.SectionResponse;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
+import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.simulation.cluster.ClusterConfiguration;
@@ -14,7 +16,9 @@ import io.keylane.simulation.cluster.StateExport;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.storage.runtime.StorageSettings;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -88,6 +92,32 @@ class CutScenarioTest extends Scenario {
         cluster.getNetwork().removeInterceptor(truncation);
 
         cluster.waitUntilCaughtUp();
+    }
+
+    /** The lanes commit declined epochs, whose records are never aligned. */
+    @Test
+    void finishesBoundedInputAlthoughEachEpochExceedsTimeout() {
+        startLanes(false);
+        long delayNanos = cluster.getConfiguration()
+                .coordinator()
+                .checkpoints()
+                .timeout()
+                .plusSeconds(1)
+                .toNanos();
+        Set<Message> delayed = Collections.newSetFromMap(new IdentityHashMap<>());
+        cluster.getNetwork().addInterceptor((sender, receiver, message) -> {
+            if (!(message instanceof StageResponse) || !delayed.add(message)) {
+                return message;
+            }
+            cluster.getSimulation()
+                    .schedule(delayNanos, () -> cluster.getNetwork().deliverMessage(sender, receiver, message));
+            return null;
+        });
+        runWithInput(Duration.ofMillis(500));
+
+        cluster.finishInput();
+
+        assertThat(cluster.getJobRecord().recoveryPoint().isFinished()).isTrue();
     }
 
     private void startLanes(boolean pullsSections) {

@@ -218,8 +218,12 @@ public final class CheckpointTracker {
         long leadingEpoch = findLeadingEpoch(job);
         long inProgressCount = triggeredEpoch - Math.max(leadingEpoch, job.decidedEpoch());
         long openCount = triggeredEpoch - leadingEpoch;
+        // The record of a declined epoch is never aligned. If it made room for a trigger, each later epoch could be
+        // declined too.
+        boolean awaitsAlignedEpoch =
+                job.permitsLaneCommits() && job.hasDeclinedCheckpoint() && alignedEpoch == triggeredEpoch;
         boolean isAtLimit = inProgressCount >= settings.maxInProgressCount()
-                || (inProgressCount > 0 && openCount >= getMaxOpenCount());
+                || (inProgressCount > 0 && (openCount >= getMaxOpenCount() || awaitsAlignedEpoch));
         if (isAtLimit || stopEpoch >= 0 || !haveAllReported()) {
             return false;
         }
