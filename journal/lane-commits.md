@@ -80,7 +80,11 @@ When Raft records a vector, the model steps through consistent vectors up to it,
 | `runLocalRecoverySeed` | 0 to 700 | 899 | 435 | 0 |
 | `runAutoModeSeed` | 0 to 300 | 243 | 128 | 0 |
 
-These ran on the builds that turned each part on, and found no bug of the protocol. Two came from reading the code:
+These ran on the builds that turned each part on. Of 802 further seeds on a later build, `runLocalRecoverySeed` 5,386 found a livelock. With storage slower than the timeout, the leader recorded declined
+`JOB_WIDE` epochs as partial checkpoints. Each record permitted further triggers, which timed out too, so no aligned checkpoint completed and an erasure never began.
+A declined epoch is now recorded only if a lane has committed one by itself.
+
+Two more bugs came from reading the code:
 
 - A live worker capped an adopted epoch at its own durable one, so a failed job kept committed output until its next attempt. It now publishes it.
 - An import's first check could seal a job with a lost worker, which then got no attempt until the import's end. Only the last step holds it now.

@@ -27,8 +27,10 @@ import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -134,6 +136,36 @@ class LaneCommitScenarioTest extends Scenario {
                                     history.get(index - 1).identifier())))
                     .isTrue();
         }
+    }
+
+    @Test
+    void completesAlignedCheckpointAlthoughEachEpochExceedsTimeout() {
+        // The epochs of an idle job are aligned. Storage now acknowledges one per second.
+        cluster.getSimulation().runFor(Duration.ofSeconds(3));
+        long[] lastDeliveryNanos = {0};
+        Map<CheckpointId, Long> deliveryNanosByEpoch = new HashMap<>();
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (!(message instanceof StorageMessage.StageResponse response)) {
+                return message;
+            }
+            long nowNanos = cluster.getSimulation().getNanos();
+            long deliveryNanos = deliveryNanosByEpoch.computeIfAbsent(
+                    response.checkpoint(),
+                    unused -> lastDeliveryNanos[0] = Math.max(lastDeliveryNanos[0], nowNanos)
+                            + Duration.ofSeconds(1).toNanos());
+            cluster.getSimulation().schedule(Math.max(0, deliveryNanos - nowNanos), () -> cluster.getNetwork()
+                    .deliverMessage(senderName, receiverName, message));
+            return null;
+        });
+        cluster.getSimulation().runFor(Duration.ofSeconds(20));
+        assertThat(listCheckpoints(null)).anyMatch(summary -> summary.outcome() == CheckpointSummary.Outcome.DECLINED);
+        CheckpointId completed = cluster.getJobRecord().getCompleted();
+
+        cluster.getSimulation()
+                .runUntil(
+                        () -> cluster.getJobRecord().getCompleted().isAfter(completed)
+                                && cluster.getJobRecord().recoveryPoint().isAligned(),
+                        TIMEOUT);
     }
 
     @Test

@@ -328,9 +328,11 @@ public final class CheckpointTracker {
         }
         CompleteCheckpoint completion =
                 createCompletion(job, acknowledgments, getStreamPositions(), needsPin, isTakeoverPending);
+        // The commit of a declined epoch would permit further triggers, each of which could time out as well.
+        boolean acceptsPartial = mayBePartial && (!job.hasDeclinedCheckpoint() || hasUnrecordedCommit(job));
         // This also refuses a quorum under an older placement, which may include a replica that has been deleted since.
         return completion.advancesJob(job)
-                        && (mayBePartial || completion.checkpoint().epoch() > job.decidedEpoch())
+                        && (acceptsPartial || completion.checkpoint().epoch() > job.decidedEpoch())
                 ? completion
                 : null;
     }
