@@ -68,3 +68,6 @@ Each place that discards segments was examined:
 
 `LaneCommitTest` and `SealTest` script one node's side. `SealedReplicaScenarioTest` runs three of the model's counterexamples on a whole cluster, each also with its planted bug.
 The scenario for a missing fence first passed *with* its bug: the next attempt fenced the whole job a few milliseconds after the seal. It now has no worker for a next attempt.
+
+On real processes, a soak with power losses of ext4 on loop devices ran at `51be1d50`, with two lanes and a file sink. It passed 22 losses, of all nodes, of all storage nodes, or during a repair, with 17 seals.
+Two earlier runs prove nothing. With one worker, the job had no lanes. With two, the soak's check for gaps failed once, because it assumed one output stream; the gap was closed at its end. It now gives each gap 30 s.
