@@ -41,6 +41,9 @@ report that they serve the shard and have flushed beyond it. The outdated replic
 
 **Tests.** `RepairSpaceTest` replaces the store's expected failure, because only the node knows its peers. It also checks that the runs stay while one peer is absent. On disks of 175 MiB, the real node was current about 10 s after its start, in one run.
 
+**A second stall.** With 4 of 30 seeds, that test's last shard was never replaced, and the node reopened its store each second for good. The outdated runs were deleted only if the copy then fitted the available space,
+which omits small free extents. Otherwise the node tried the copy beside them, which could never fit. It now deletes them whenever that lowers the space that the copy needs, and 60 of 60 seeds pass.
+
 **Limit.** The copies of several jobs do not reserve space against each other.
 
 ## The second copy

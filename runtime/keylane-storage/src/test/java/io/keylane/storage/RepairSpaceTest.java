@@ -11,12 +11,19 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs of node c, whose disk has no space for a second copy of its shards. */
 final class RepairSpaceTest {
     private long capacityBytes = Long.MAX_VALUE;
-    private final StorageCluster cluster = new StorageCluster(
-            5, StorageSettings.DEFAULT.withLog(new StorageSettings.Log(32 << 10, 128 << 10, 0)), this::createStores);
+    private StorageCluster cluster = createCluster(5);
+
+    private StorageCluster createCluster(long seed) {
+        return new StorageCluster(
+                seed,
+                StorageSettings.DEFAULT.withLog(new StorageSettings.Log(32 << 10, 128 << 10, 0)),
+                this::createStores);
+    }
 
     private ProductionStores createStores(SimulatedNode process, SimulatedDisk disk) {
         if (process.getEndpoint().name().equals("c")) {
@@ -40,6 +47,15 @@ final class RepairSpaceTest {
         assertThat(cluster.getCount("c", "imported.shards")).isEqualTo(shardCount);
         cluster.waitUntilHealthy();
         job.verifyNode("c");
+    }
+
+    /** With these seeds, the free extents were too small to count when the last shard's copy began. */
+    @ParameterizedTest
+    @ValueSource(longs = {4, 20, 24, 30})
+    void replacesLastShardOnFragmentedDisk(long seed) {
+        cluster = createCluster(seed);
+
+        replacesShardsOnDiskWithoutSpaceForSecondCopy(4, 2);
     }
 
     @Test

@@ -129,7 +129,7 @@ final class SnapshotCopy {
             ShardImport shardImport = isRestore
                     ? context.getStore().openRestore(storeShard, position, runs)
                     : context.getStore().openImport(storeShard, position, runs);
-            if (!isRestore && target.isSuperseded && fitsOnlyAfterDeletion(target, shardImport)) {
+            if (!isRestore && target.isSuperseded && needsSpaceOfOwnRuns(target, shardImport)) {
                 LOGGER.warn(
                         "Deleting the outdated runs of shard {} of job {}, because its copy does not fit beside them",
                         target.shard.getIndex(),
@@ -147,7 +147,11 @@ final class SnapshotCopy {
         return knownCheckpoints;
     }
 
-    private boolean fitsOnlyAfterDeletion(Target target, ShardImport shardImport) {
+    /**
+     * Returns whether the copy does not fit, and would need less space without the shard's runs. The available space omits
+     * small free extents, which the deletion joins, so it cannot tell whether the copy then fits.
+     */
+    private boolean needsSpaceOfOwnRuns(Target target, ShardImport shardImport) {
         long availableBytes = context.getStore().getAvailableDiskBytes();
         long ownBytes = context.getStore().sumRunBytes(target.shard.getStoreShard());
         long missingBytes = shardImport.getMissingBytes();
@@ -155,7 +159,7 @@ final class SnapshotCopy {
         long requiredBytes = shardImport.getBaseCheckpoint().equals(CheckpointId.INITIAL)
                 ? missingBytes
                 : target.snapshot.countBytes();
-        return ownBytes > 0 && missingBytes > availableBytes && requiredBytes - ownBytes <= availableBytes;
+        return ownBytes > 0 && missingBytes > availableBytes && requiredBytes - ownBytes < missingBytes;
     }
 
     long countBytes() {
