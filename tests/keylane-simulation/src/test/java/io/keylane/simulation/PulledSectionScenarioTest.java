@@ -55,12 +55,13 @@ class PulledSectionScenarioTest extends Scenario {
     void declinesCheckpointsWhileLaneGetsNoSection() {
         Runnable release =
                 holdMessages((receiver, message) -> message instanceof SectionResponse && receiver.equals("worker-0"));
-        int attempt = getAttempt();
+        long startEpoch = cluster.getJobRecord().getWorkerEpoch(0);
 
-        runWithInputUntil(() -> cluster.getJobRecord().hasDeclinedCheckpoint() || getAttempt() > attempt);
+        runWithInputUntil(() -> cluster.getJobRecord().hasDeclinedCheckpoint());
 
-        assertThat(cluster.getSimulation().getNanos())
-                .isLessThan(Duration.ofSeconds(30).toNanos());
+        assertThat(cluster.getJobRecord().getWorkerEpoch(0) - startEpoch)
+                .as("epochs that the lane has closed without a section")
+                .isBetween(64L, 70L);
         release.run();
         cluster.waitUntilCaughtUp();
     }
