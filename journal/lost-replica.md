@@ -60,9 +60,26 @@ The same cluster, one run each. The p99 is that of the worst second; without a f
 
 The 87 million events of all these runs passed one sampled verification. The changes of the first four rows of the design were measured only together.
 
+## On separate machines
+
+The whole scale model at 100,000 events/s with aligned checkpoints, on `33310957`: three workers, and three storage nodes with 574 MB of memory and 24 key groups. One run, whose 166 million events passed the sampled verification.
+A node was killed after 115 s, and started on an empty disk at 238 s. **The job kept up throughout.**
+
+| | p50 / p99, ms | The worst second's p99 | Device reads per event |
+|---|---|---|---|
+| Before the kill | 158 / 223 | 350 | 0.47 to 0.58 |
+| Two nodes | 177 / 266 | 457, at the kill | 0.79 to 0.83 |
+| The rebuild, of about 75 s | 166 / 872 | 1,827 | About 0.75 |
+| Afterwards | 160 / 220 | | 0.67 |
+
+**The rebuild misses the limit of 500 ms.** Its spikes, at seconds 250, 291, 301 to 305 and 311 to 313, all fall into samples of 5 s in which the new node finished imports, or into the next one. During the worst, that node made 65,000 device reads for 42,000 keys per second, with a queue of 64 ms,
+while the other two had no queue. So an imported shard seems to have served before it had filters: it starts without demand, and is no standby, so nothing delayed its lookups.
+
+Such a shard now gets a typical shard's demand at its import. **Only a unit test shows that; no cluster has run with it.**
+
 ## What remains
 
-**The target of 0.45 device reads per event is missed:** 0.55 to 0.69, depending on the age of the partitions. Filters take 24 of 33 MB off the heap, and a third of all events read a present entry anyway.
+**The target of 0.45 device reads per event is missed:** 0.47 to 0.69, depending on the age of the partitions. Filters take 24 of 33 MB off the heap, and a third of all events read a present entry anyway.
 A node's CPU samples at 50,000 events/s are flat: lookups 31% (direct reads 12%, ribbon probes 6.5%), main loop 24%, flushes 11%, merges 8%, the scrub 4%.
 
 Spreading a lost node's reads over more than two peers was not measured. A survivor of three needed 1.6 to 1.9 times its device reads; with `k` peers that would be about `1 + 1.6 / k`.

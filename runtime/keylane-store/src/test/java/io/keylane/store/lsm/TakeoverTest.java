@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import static io.keylane.store.StoreFixtures.copyShard;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,6 +127,17 @@ class TakeoverTest {
         readAbsentKeys(0, 5000);
 
         assertThat(readAbsentKeys(1, 500)).isGreaterThan(0.9);
+    }
+
+    @Test
+    void loadsFiltersOfImportedShardBeforeItsFirstLookup() {
+        openStore(96 << 10, KEY_COUNT, false);
+        store.getRunExchange().orElseThrow().setRole(2, RunExchange.Role.PRODUCER);
+
+        copyShard(store, 1, store, 2);
+        runtime.runFor(Duration.ofMillis(100));
+
+        assertThat(readAbsentKeys(2, 2000)).isLessThan(0.2);
     }
 
     @Test

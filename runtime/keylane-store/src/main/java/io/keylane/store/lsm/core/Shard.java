@@ -84,6 +84,9 @@ public final class Shard {
 
     public final LookupDemand demand = new LookupDemand();
 
+    /** Whether an import has created this shard, and no memory plan has considered that yet. */
+    public volatile boolean isNewlyImported;
+
     /** Replaced at each seal.  */
     public volatile CacheVersion cacheVersion = CacheVersion.UNCACHED;
 

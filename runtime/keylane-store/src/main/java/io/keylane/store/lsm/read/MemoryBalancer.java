@@ -100,7 +100,7 @@ public final class MemoryBalancer implements BackgroundTask {
     private boolean followSurges() {
         List<Shard> shards = context.shards().listShards();
         LookupDemand storeDemand = addDemands(shards);
-        boolean hasSurge = false;
+        boolean hasSurge = takeovers.raiseDemandOfImports(shards, storeDemand);
         for (Shard shard : shards) {
             hasSurge |= shard.demand.followSurge(storeDemand);
         }

@@ -106,6 +106,28 @@ public final class Takeovers {
         }
     }
 
+    /**
+     * Gives each imported shard whose first replica this is the demand of a typical lookup's shard, so that its filters load
+     * while it catches up. Returns whether there is one.
+     */
+    boolean raiseDemandOfImports(List<Shard> shards, LookupDemand storeDemand) {
+        List<Shard> imports =
+                shards.stream().filter(shard -> shard.isNewlyImported).toList();
+        imports.forEach(shard -> shard.isNewlyImported = false);
+        List<Shard> readImports = imports.stream()
+                .filter(shard -> context.getRole(shard) == Role.PRODUCER)
+                .toList();
+        if (readImports.isEmpty()) {
+            return false;
+        }
+        float storeCount = Math.max(1, storeDemand.sumCounts());
+        float share = (float) shards.stream()
+                .mapToDouble(shard -> Math.pow(shard.demand.sumCounts() / storeCount, 2))
+                .sum();
+        readImports.forEach(shard -> shard.demand.raiseCounts(storeDemand, share));
+        return true;
+    }
+
     /** Follows a plan, whose loads are queued. {@code lookupCount} is the sum of all demand. */
     void selectColdShards(List<Shard> shards, float lookupCount) {
         float maxCount = MAX_COLD_DEMAND_FRACTION * computeShardShare(shards) * lookupCount;

@@ -130,6 +130,7 @@ public final class ShardImporter {
                 Shard shard = context.shards().getOrCreateShard(shardId);
                 shard.setRuns(runs, runImport.getPosition());
                 shard.checkBoundaries();
+                shard.isNewlyImported = true;
                 shard.isUnverified = runImport.isUnverified();
                 compactor.addCandidate(shard);
             }
