@@ -19,4 +19,16 @@ Limits that the manual states per task are multiplied by the tasks per unit, so 
 
 ## Result
 
+Four workers of ten tasks and four threads, at 160,000 events/s for 25 s, with a million cards and checkpoints of 50 ms. The builds ran alternately on 32 virtual cores, from which the host took 49 to 171 s per run. All runs were verified.
+`87236655` also has the [larger batches](record-batches.md).
+
+| us per event | 0.5.0 | `87236655` |
+|---|---|---|
+| Task threads | 14.66, 14.28, 13.63 | 12.76, 13.74, 11.92 |
+| Main loops | 5.14, 4.98, 4.62 | 4.62, 5.07, 4.14 |
+| Workers | 26.2, 26.3, 24.2 | 23.7, 26.0, 22.6 |
+| p99, ms | 284, 171, 163 | 180, 306, 157 |
+
+The task threads save 4 to 13% in each pair. The experiment's 29% had compared ten tasks with one, not with four.
+
 At full size, one run of `8ab80ca4` took 9.2 us per event in the task threads, where 0.5.0 had taken 16.1. That is not this change alone: the run also had lanes, checkpoints of 100 ms, and machines without stolen time.

@@ -80,6 +80,11 @@ The host moves all three by a fifth, and the changes are worth about 4% of a wor
 
 These runs also needed a fix in the checker. It took seconds of frequent commits for one burst, and so reported 294,000 to 338,000 events/s at a fixed 300,000. Earlier figures for events per CPU-second from short runs may have that error.
 
+## Tests
+
+`RandomSimulationTest` passed seeds 0 to 999. Of seeds 0 to 2,999, `TaskPropertyTest` fails 935 and 1475 for a lack of progress, and 2168, 2346 and 2541 for a slow key's rollback. Release 0.5.0 fails the same five.
+Only [1475](checks/clears.md) has been analyzed.
+
 ## What stands in the way
 
 - **The same code runs at 2.7 to 5.2 us in `TaskBenchmark`,** depending on the host's other load, and at 9 in a cluster. About 1.3 of that gap are steps that the benchmark omits, and parking. The rest is spread over all methods alike.
