@@ -34,7 +34,7 @@ public record CheckpointSummary(
         COMPLETED,
         /** It timed out, or its attempt ended. A later completed checkpoint of the same attempt covers it. */
         DECLINED,
-        /** A commit of logged records. It reads no input, so it has the offsets of the last completed checkpoint, and no epoch number of its own. */
+        /** A commit of logged records. Its offsets can exceed those of the last completed checkpoint. It has no epoch number of its own. */
         REPLAYED
     }
 
