@@ -62,6 +62,17 @@ The p99 is the slow worker's own cards. The hot card's partition was still throt
 The logged grants count the bytes of a moved lane's former process. So that lane and its peers return to frames, and all other pairs keep pulling. Senders retain their elements until the receiver's
 section confirms the cursor. With one of 20 workers killed, a worker then sent 21 frames per second instead of 237; the p99 was 343 against 322 ms.
 
+## Checks
+
+| Check, with two or more lanes forced to pull | Result |
+|---|---|
+| 350 simulation seeds with Raft commits, and 1,300 with lane commits and cuts, of which 1,050 on code that also pulls with local recovery | Seed 2123 found [a livelock](lane-cuts.md#a-livelock-of-job-wide-epochs). No other violation. The last 300 ran after its fix. |
+| `keylane chaos`, 3 workers, 1,500 payments/s: 90 s with a savepoint, and 130 s with kills, pauses, partitions and a wiped disk | Passed |
+| A worker's counters in a further run with TLS, over 8 s | No frame, and 272 section requests |
+| The scenarios of elastic checkpoints, lanes and local recovery | Eight tests failed. Six need frames to set up or assert their case. One missed its precondition, and was not traced. One aligns through `Long.MAX_VALUE`, and passed with a cap. CI runs them with frames. |
+
+Not measured: pulls on separate machines, and the CPU time of encoding sections on the main loop instead of the task threads.
+
 ## Not solved
 
 - A slow key has no buffer, so it throttles its senders as before. Isolating it needs cursors within an epoch, or per task.
