@@ -93,3 +93,6 @@ since the model's writers reach a learner only once the move is joint. The produ
 
 **Question.** With quorum commits, no restart for load and neither wait for Kafka, what is the p99 at 2 million events/s, and which wait is now the longest? One machine has neither 50 workers on one leader, nor
 costly packets, nor stolen CPU time, and the simulation models those only from older traces. So it takes the 157 machines of [where-time-goes](where-time-goes.md), which has the answer.
+
+**Second question.** Do pulled sections work and pay at 50 lanes, and does each result appear exactly once when a storage node, the leader and a worker are killed there? Pulls start above 12 lanes, which one machine
+cannot run at this rate, and the first run's fault was not verified.
