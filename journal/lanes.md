@@ -57,6 +57,8 @@ A `CheckpointId` names one content, and storage relies on that everywhere. A sep
 So a moved lane continues under the job's next attempt number, and fences are per shard. Each other lane adopts that number at its next epoch, after its staged epochs have committed. It stages nothing again,
 so its chain stays linear, and soon all shards have common commits again.
 
+Only the model has this so far. The product [seals all lanes](lane-commits.md) for a move, and storage keeps its job-wide fence.
+
 ## The model
 
 `tests/models/lanes/check.py` checks these decisions, with pulled sections, a lookup of each committed epoch, and chains with timers. It found no violation in 50,000 seeds, with 146,747 seals (29,157 of which adopted

@@ -2,6 +2,38 @@
 
 An earlier table was measured [on one machine](where-time-goes-on-one-machine.md), where the processes were busy and the answer was another.
 
+## Lanes that pull their sections
+
+`0708a533` ran like the build below, on a third set of 157 machines, which was as quiet: the relay had 22 / 35 ms. It adds [pulled sections](lane-sections.md), [record batches](record-batches.md), lookups on the storage nodes' main loop,
+and an interval that adapts to all workers. It is one verified run of 180 s, so it does not separate these changes.
+
+| | Pushed frames (below) | Pulled sections | The limit |
+|---|---|---|---|
+| **A payment, p50 / p99 / p99.9, ms** | 136 / 215 / 954 | **123 / 204 / 549** | About 41 / 55 |
+| The hot card's p99 | 242 | 241 | |
+| Epochs per second and lane | 10.0 | 13.1 | |
+| **CPU time per event, us** | 33 | **37** | 7 |
+| Ms from the read until half, 90% and all lanes have closed the epoch | 52, 77, 96 | 40, 71, 85 | 0 |
+| drained | 83, 110, 127 | 71, 102, 119 | About 20 |
+| staged, and so committed | 102, 129, 146 | 88, 120, 140 | About 30 |
+| published | 108, 138, 157 | 94, 129, 153 | |
+| The long tail | 19 | 24 | |
+| The median worker's cores: computing; in the kernel; idle | 0.55; 0.49; 3.0 | 0.63; 0.63; 2.8 | |
+| Its packets per second | 3,975 | 4,619 | 833 |
+| Its messages per second: reads; frames or pulls; staging | 1,224; 494; 48 | **2,032**; 203; 64 | |
+| The median storage node's cores, and its disk's busy time | 0.46; 0.50; 3.0; 3.7% | 0.54; 0.62; 2.8; 4.3% | |
+| Why the last were last | The hot card's worker | More work: the hot card's worker at 39% of the instants, and one with 2.2 times the keyed records at 9% | |
+
+**The CPU time rose, although pulls removed 290 messages per second.** Read requests rose by two thirds for the same keys, and the interval was shorter. The cause of the smaller requests was not traced; the record batches are the first suspect.
+Reads are now 88% of a worker's messages, and kernel time still equals user time, so they are the next target.
+
+Then, in 90 s at the full rate, with all output verified:
+
+| Killed | Longest gap | Worst second's p99 | Normal after |
+|---|---|---|---|
+| A storage node, and 20 s later the leader | Under 250 ms | Under 250 ms | |
+| A worker; all lanes restarted | 1,955 ms | 1,475 ms | 3 s |
+
 ## Lanes that commit by their quorum
 
 `8ab80ca4` ran with `checkpoint.mode=elastic` and otherwise its defaults, on 157 other machines and 400 million cards. It had [quorum commits](lanes.md), one unit per thread, both changes of the Kafka connector and no restart for load, but still pushed frames.
@@ -43,7 +75,7 @@ So the quorum commit alone gains about 56 / 100 ms at equal CPU time, or a fifth
 
 **A killed worker,** unverified: all lanes restarted, scores stopped for 2.0 s, the median partition was normal 6 s after the kill, and the hot card 10 s after it. A seal of 50 idle lanes took 71 ms.
 
-**What failed.** The hot card's model ran out of heap after 600 s of load, so the last two stages are unverified, although scores and rejections add up to the 1,822 million events.
+**What failed.** The hot card's model ran out of heap after 600 s of load, so the aligned stage and the one with the killed worker are unverified, although scores and rejections add up to the 1,822 million events.
 A rehearsal with one coordinator stalled for good: its term never counted as verified, so no replica was confirmed. The simulation has no Ratis, and could not show that.
 
 ## Release 0.5.0
