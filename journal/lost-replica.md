@@ -62,6 +62,9 @@ The 87 million events of all these runs passed one sampled verification. The cha
 
 ## On separate machines
 
+**Question.** With state 50 times memory, does the job keep up when one of three storage nodes is killed, and during its rebuild? On one machine the nodes share a disk and its page cache, so only
+separate machines repeat the run in which 0.5.0 fell to 19,200 events/s. It takes 3 workers and 3 storage nodes.
+
 The whole scale model at 100,000 events/s with aligned checkpoints, on `33310957`: three workers, and three storage nodes with 574 MB of memory and 24 key groups. One run, whose 166 million events passed the sampled verification.
 A node was killed after 115 s, and started on an empty disk at 238 s. **The job kept up throughout.**
 

@@ -51,3 +51,6 @@ Read: `leader/seal`, `storage/seal`, `SegmentStager`, `ShardFences`, `ShardVerif
 2. Two replicas that were decommissioned during a partition count as answers of a seal, although they are not fenced.
 3. After a seal is overdue by 5 s, `Leader.describeCheckpoint` returns the recorded checkpoint without a flag. `state get` can then be older than the visible output.
 4. An overdue seal is reported to commands as `isLogLost`, although no log is lost.
+
+The second is closed: a seal now needs two real answers per replica set. It has no test. On three storage nodes the fault did not reproduce, probably because two lost nodes also stop the backup of the seal's result;
+it needs a shard whose lost replicas do not hold shard 0. The first and third are seal-1 and seal-3 of the known issues.

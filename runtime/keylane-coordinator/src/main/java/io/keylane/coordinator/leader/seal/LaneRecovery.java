@@ -197,8 +197,10 @@ final class LaneRecovery {
         if (candidateEpoch >= 0) {
             return countReplicas(set, shard, durableReplicas::contains) >= Placement.WRITE_QUORUM;
         }
+        // A node that is declared lost is not fenced, so two of them could still be a write quorum.
         return countReplicas(set, shard, this::isVerified) >= Placement.WRITE_QUORUM
-                || countReplicas(set, shard, this::hasAnswered) == Placement.REPLICA_COUNT;
+                || (countReplicas(set, shard, this::hasAnswered) == Placement.REPLICA_COUNT
+                        && countReplicas(set, shard, tips::containsKey) >= Placement.WRITE_QUORUM);
     }
 
     private static long countReplicas(ReplicaSet set, int shard, Predicate<Replica> isCounted) {
